@@ -47,3 +47,5 @@ The directories that a2f426a left in the two original scripts were started with 
 **Open.** The rows that a top-k keeps go to the ranking merge as one message, and are ordered by a partition key that the runs are not sorted by. They must fit the heap: `topKIsPublishedWithAHeapSmallerThanItsRows`. So must dead letters, which are compressed: [N361](n361-dead-letters-above-heap.md).
 
 **Damaged files.** `SpillTest.damagedFilesChangeNoResult` flips bits in the files and makes them unreadable. It fails without the checksum, and if a lost block is skipped.
+
+**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

@@ -115,3 +115,5 @@ letters are recompressed 128 KiB at a time. It now expects under 1,000 for strin
 
 The size of compressed dead letters is still an estimate, not a bound. A true bound is the decompressed size for each view, which would
 make nodes decompress every small batch.
+
+**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

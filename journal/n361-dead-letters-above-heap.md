@@ -9,3 +9,5 @@
 **Not fixed.** No data is lost, and a larger heap publishes the window. A fix must spill in both stages, and change how a view's dead letters move to its table's, which every window with a dead letter does. That risk to ordinary windows outweighs this case.
 
 **Test.** `OversizedWindowTest.deadLettersArePublishedWithAHeapSmallerThanTheirRows` is expected to fail, and the same input passes with 768 MiB.
+
+**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

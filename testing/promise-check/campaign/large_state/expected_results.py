@@ -4,7 +4,10 @@ import hashlib
 from collections import Counter
 
 from ..json_log import JsonObject
-from .workload import LARGE_TOP, SHORT_KEY_WIDTH, WIDE_TOTALS, View, create_events
+from .workload import LARGE_TOP, WIDE_TOTALS, View, create_events
+
+GroupKey = tuple[int, int]
+"""An item and the width of its key."""
 
 # The constants of large-state.sql.
 WIDE_KEY_WIDTH = 8000
@@ -14,32 +17,32 @@ TRIAL_PARTITION_COUNT = 10
 TRIAL_TOP_ROW_COUNT = 20
 
 
-def compute_rows(view: View, request_seeds: list[int]) -> list[JsonObject]:
-    """Returns the rows of a window that consists of the requests with `request_seeds`."""
-    event_counts: Counter[int] = Counter()
-    totals: Counter[int] = Counter()
-    for seed in request_seeds:
-        for event in create_events(view, seed):
-            event_counts[event.item] += 1
-            totals[event.item] += event.amount
-    ranked_items = [item for item, _ in totals.most_common()]
+def compute_rows(view: View, requests: list[JsonObject]) -> list[JsonObject]:
+    """Returns the rows of a window that consists of `requests`."""
+    event_counts: Counter[GroupKey] = Counter()
+    totals: Counter[GroupKey] = Counter()
+    for request in requests:
+        for event in create_events(view, request["seed"], request["is_oversized"]):
+            event_counts[event.item, event.width] += 1
+            totals[event.item, event.width] += event.amount
+    ranked_keys = [key for key, _ in totals.most_common()]
 
-    def create_row(item: int, **columns: object) -> JsonObject:
-        return {"event_count": event_counts[item], "total": totals[item], **columns}
+    def create_row(key: GroupKey, **columns: object) -> JsonObject:
+        return {"event_count": event_counts[key], "total": totals[key], **columns}
 
     if view == WIDE_TOTALS:
-        return [create_row(item, id=pad_key(item, WIDE_KEY_WIDTH)) for item in ranked_items]
+        return [create_row(key, id=pad_key(key[0], WIDE_KEY_WIDTH)) for key in ranked_keys]
     if view == LARGE_TOP:
         return [
-            create_row(item, id=item, row_num=rank, payload=compute_payload(totals[item]))
-            for rank, item in enumerate(ranked_items[:LARGE_TOP_ROW_COUNT], start=1)
+            create_row(key, id=key[0], row_num=rank, payload=compute_payload(totals[key]))
+            for rank, key in enumerate(ranked_keys[:LARGE_TOP_ROW_COUNT], start=1)
         ]
     rows = []
     for part in range(TRIAL_PARTITION_COUNT):
-        items = [item for item in ranked_items if item % TRIAL_PARTITION_COUNT == part]
+        keys = [key for key in ranked_keys if key[0] % TRIAL_PARTITION_COUNT == part]
         rows += [
-            create_row(item, id=pad_key(item, SHORT_KEY_WIDTH), part=part, row_num=rank)
-            for rank, item in enumerate(items[:TRIAL_TOP_ROW_COUNT], start=1)
+            create_row(key, id=pad_key(*key), part=part, row_num=rank)
+            for rank, key in enumerate(keys[:TRIAL_TOP_ROW_COUNT], start=1)
         ]
     return rows
 

@@ -29,7 +29,7 @@ FROM (
     GROUP BY window_start, window_end, item))
 WHERE row_num <= 12000;
 
--- The key reserves 80 KB per record, so a node admits a batch only after a trial.
+-- Each event sets the length of its key, so one small request can exceed the memory limit.
 CREATE VIEW trial_top AS
 SELECT window_start, window_end, part, id, event_count, total, row_num
 FROM (

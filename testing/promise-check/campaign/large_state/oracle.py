@@ -18,7 +18,7 @@ from .history import (
     compute_digest,
     get_arrival_millis,
 )
-from .workload import TRIAL_TOP, VIEWS, View
+from .workload import OVERSIZED_EVENT_COUNT, TRIAL_TOP, VIEWS, View
 
 MAX_STALL_MILLIS = 30_000
 
@@ -30,10 +30,10 @@ def check_large_state(directory: Path) -> list[str]:
     violations += [
         f"unexpected final status: {request}"
         for request in history.requests.read()
-        if request["status"] != (413 if request["is_oversized"] else 200)
+        if request["status"] != 200
     ]
     violations += check_stalls(history)
-    counts = {"large state: requests rejected as too large": len(history.requests.read(status=413))}
+    counts = {"large state: oversized requests": len(history.requests.read(is_oversized=True))}
     with ProcessPoolExecutor(len(VIEWS)) as pool:
         expected_by_view = pool.map(partial(compute_windows, history), VIEWS)
     for view, expected in zip(VIEWS, expected_by_view, strict=True):
@@ -47,11 +47,14 @@ def check_large_state(directory: Path) -> list[str]:
     return violations
 
 
-def summarize_window(view: View, request_seeds: list[int]) -> JsonObject:
+def summarize_window(view: View, requests: list[JsonObject]) -> JsonObject:
     """Returns the members that an entry of `History.windows` must have for these requests."""
-    rows = compute_rows(view, request_seeds)
+    rows = compute_rows(view, requests)
     return {
-        "acknowledged_count": len(request_seeds) * view.event_count,
+        "acknowledged_count": sum(
+            OVERSIZED_EVENT_COUNT if request["is_oversized"] else view.event_count
+            for request in requests
+        ),
         "dead_letter_count": 0,
         "row_count": len(rows),
         "digest": sum(map(compute_digest, rows)),
@@ -60,10 +63,10 @@ def summarize_window(view: View, request_seeds: list[int]) -> JsonObject:
 
 def compute_windows(history: History, view: View) -> dict[int, JsonObject]:
     """Returns the summary of each window with acknowledged events, by its start."""
-    seeds_by_start = defaultdict(list)
-    for request in history.requests.read(view=view.name, status=200, is_oversized=False):
-        seeds_by_start[view.get_window_start(get_arrival_millis(request))].append(request["seed"])
-    return {start: summarize_window(view, seeds) for start, seeds in seeds_by_start.items()}
+    by_start = defaultdict(list)
+    for request in history.requests.read(view=view.name, status=200):
+        by_start[view.get_window_start(get_arrival_millis(request))].append(request)
+    return {start: summarize_window(view, requests) for start, requests in by_start.items()}
 
 
 def check_stream(

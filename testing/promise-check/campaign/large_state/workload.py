@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 SHORT_KEY_WIDTH = 12
+OVERSIZED_EVENT_COUNT = 8000
 
 
 @dataclass(frozen=True)
@@ -46,11 +47,12 @@ class Event(NamedTuple):
 
 
 def create_events(view: View, seed: int, is_oversized: bool = False) -> list[Event]:
-    """Returns one request. An oversized one has 160 MB of state in TRIAL_TOP, and fits no node.
+    """Returns one request. An oversized one has 160 MB of state in TRIAL_TOP, which is spilled.
 
     Amounts have 44 random bits, so that no two totals of a top-k are equal.
     """
     rng = random.Random(seed)
-    items = range(8000) if is_oversized else rng.sample(range(view.item_count), view.event_count)
-    width = 20_000 if is_oversized else SHORT_KEY_WIDTH
-    return [Event(item, rng.getrandbits(44), width) for item in items]
+    if is_oversized:
+        return [Event(item, rng.getrandbits(44), 20_000) for item in range(OVERSIZED_EVENT_COUNT)]
+    items = rng.sample(range(view.item_count), view.event_count)
+    return [Event(item, rng.getrandbits(44), SHORT_KEY_WIDTH) for item in items]

@@ -2,16 +2,18 @@ package dev.spillway.dataflow;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
-import dev.spillway.dataflow.admission.MemoryUsage;
+import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.memory.NodeMemory;
+import dev.spillway.dataflow.memory.SpillArea;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.dataflow.runtime.SpillArea;
 import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.ResultSpace;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
@@ -59,7 +61,8 @@ public final class Dataflow {
    * The components that the dataflow runs on.
    *
    * @param mainLoop the scheduler of {@code log} and {@code jobRunner}
-   * @param spillDisk holds only temporary files, which leave {@code reservedDiskBytes} free
+   * @param spillDisk holds only temporary files. It shares the space of the log's disk, whose
+   *     reserve is {@code reservedDiskBytes}
    */
   public record Environment(
       ReplicatedLog log,
@@ -78,7 +81,9 @@ public final class Dataflow {
     metrics = new DataflowMetrics(registry);
     spillArea =
         new SpillArea(
-            environment.spillDisk(), environment.reservedDiskBytes(), config.spillBytes(), metrics);
+            environment.spillDisk(),
+            ResultSpace.getMinFreeBytes(environment.reservedDiskBytes()),
+            metrics.spilledBytes);
     admission =
         new AdmissionController(
             config.getAdmissionLimits(),
@@ -145,10 +150,14 @@ public final class Dataflow {
               environment.mainLoop(),
               environment.compute(),
               queue,
-              spillArea,
+              NodeMemory.create(
+                  config.spillBytes(),
+                  config.flowControlBytes(),
+                  spillArea,
+                  environment.mainLoop()),
               metrics,
               incarnation);
-      pipeline = new Pipeline(context, environment, admission.getReservations(), config);
+      pipeline = new Pipeline(context, environment, config);
       pipeline.applyState();
     }
     return pipeline;
@@ -184,6 +193,7 @@ public final class Dataflow {
       current.addMemoryUsage(usage);
     }
     spillArea.deleteUnneededFiles();
+    spillArea.addUsage(usage);
     admission.update(usage);
   }
 

@@ -6,12 +6,12 @@ import dev.spillway.dataflow.admission.AdmissionLimits;
  * The limits of one node's dataflow. Past any of the first three, producers are refused.
  *
  * @param maxDelayMillis how long after its end a window may still be waiting for its result
- * @param maxMemoryBytes the memory of this node's aggregate tables and queued contributions
+ * @param maxMemoryBytes the most memory of this node's window state that cannot be spilled
  * @param maxKeysPerWindow the keys that one table of this node may hold for an open window
  * @param flowControlBytes the memory within which accepted input is computed, in several passes if
  *     necessary. At least {@code maxMemoryBytes} outside tests
- * @param spillBytes the memory above which state moves to temporary files. It equals {@code
- *     flowControlBytes} outside tests
+ * @param spillBytes the limit of the memory pool, above which state moves to temporary files. It
+ *     equals {@code maxMemoryBytes} outside tests
  * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param resultChunkBytes the compressed size at which a chunk of a result ends
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
@@ -65,7 +65,7 @@ public record DataflowConfig(
         value,
         maxKeysPerWindow,
         Math.max(value, flowControlBytes),
-        Math.max(value, spillBytes),
+        value,
         maxMessageBytes,
         resultChunkBytes,
         warmUpRoundCount);
@@ -96,10 +96,7 @@ public record DataflowConfig(
   }
 
   public AdmissionLimits getAdmissionLimits() {
-    // A lower memory limit does not lower this one, because a batch above it can never be sent.
-    long maxBatchStateBytes = Math.max(maxMemoryBytes, DEFAULT_MEMORY_BYTES) / 2;
-    return new AdmissionLimits(
-        maxDelayMillis, maxMemoryBytes, maxKeysPerWindow, maxBatchStateBytes);
+    return new AdmissionLimits(maxDelayMillis, maxMemoryBytes, maxKeysPerWindow);
   }
 
   /** Returns the limit of the partials and contributions that wait for a compute thread. */

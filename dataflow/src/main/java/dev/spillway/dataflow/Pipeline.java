@@ -1,7 +1,5 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.dataflow.admission.MemoryUsage;
-import dev.spillway.dataflow.admission.Reservations;
 import dev.spillway.dataflow.combine.CombineStage;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
@@ -11,6 +9,7 @@ import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.merge.MergeStage;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
@@ -47,11 +46,7 @@ final class Pipeline implements Exchange.Receiver {
   private record Push(
       int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {}
 
-  Pipeline(
-      NodeContext context,
-      Dataflow.Environment environment,
-      Reservations reservations,
-      DataflowConfig config) {
+  Pipeline(NodeContext context, Dataflow.Environment environment, DataflowConfig config) {
     this.context = context;
     flowControlBytes = config.flowControlBytes();
     exchange =
@@ -60,8 +55,8 @@ final class Pipeline implements Exchange.Receiver {
             config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
     blockServer = new BlockServer(context, exchange, outbox);
-    var limits = new CombineStage.Limits(config.maxKeysPerWindow(), config.maxMemoryBytes());
-    combineStage = new CombineStage(context, environment.jobRunner(), outbox, reservations, limits);
+    combineStage =
+        new CombineStage(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
     mergeStage = new MergeStage(context, outbox, exchange, config.resultChunkBytes());
   }
 
@@ -104,10 +99,7 @@ final class Pipeline implements Exchange.Receiver {
   void runMaintenance() {
     combineStage.runMaintenance();
     outbox.removeCommitted();
-    MemoryUsage contributions = new MemoryUsage();
-    outbox.addMemoryUsage(contributions);
-    combineStage.addMemoryUsage(contributions);
-    context.spillArea().recordContributionBytes(contributions.getTotal().memoryBytes());
+    mergeStage.resumeResults();
     mergeStage.limitMemory(flowControlBytes);
   }
 
@@ -166,7 +158,7 @@ final class Pipeline implements Exchange.Receiver {
   /** Adds all memory that this incarnation holds to {@code usage}. */
   void addMemoryUsage(MemoryUsage usage) {
     usage.addSharedBytes(deferredBytes + context.computeQueue().getQueuedBytes());
-    outbox.addMemoryUsage(usage);
+    context.memory().pool().addUsage(usage);
     combineStage.addMemoryUsage(usage);
     mergeStage.addMemoryUsage(usage);
   }
@@ -194,7 +186,7 @@ final class Pipeline implements Exchange.Receiver {
         deferredBytes += Contribution.sumRowBytes(push.contributions);
       }
     } else if (push.isBackup) {
-      outbox.add(push.contributions);
+      outbox.addBackups(push.contributions);
     } else if (context.computeQueue().canAcceptContributions()) {
       push.contributions.forEach(contribution -> mergeStage.add(push.senderId, contribution));
     } else {

@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 
 /**
  * Folds the partials of one cover unit as they arrive. An output id is a view's id, or the negated
@@ -25,19 +24,17 @@ public final class Combiner {
 
   private static final class Totals {
     OutputState state;
-    final ResultBound resultBound;
     long deadLetterCount;
     long deadLetterDigest;
 
-    Totals(OutputState state, ResultBound resultBound) {
+    Totals(OutputState state) {
       this.state = state;
-      this.resultBound = resultBound;
     }
   }
 
-  /** Receives an argument of {@link WindowMerger#add} that has groups, and counts no record. */
+  /** Receives an argument of {@link WindowMerger#add} that counts no record. */
   public interface BlockConsumer {
-    void accept(int viewId, int keyGroup, ByteBuffer rows);
+    void accept(int outputId, int keyGroup, ByteBuffer rows);
   }
 
   public Combiner(TablePlan plan) {
@@ -45,14 +42,14 @@ public final class Combiner {
     tables = new GroupTables(plan);
     for (int index = 0; index < plan.views().size(); index++) {
       ViewDefinition view = plan.views().get(index);
-      totalsByOutputId.put(view.id(), new Totals(tables.getTable(index), ResultBound.of(view)));
+      totalsByOutputId.put(view.id(), new Totals(tables.getTable(index)));
       totalsByOutputId.put(-view.id(), createDeadLetterTotals());
     }
     totalsByOutputId.put(-plan.table().id(), createDeadLetterTotals());
   }
 
   private static Totals createDeadLetterTotals() {
-    return new Totals(new DeadLetterBlocks(), ResultBound.NONE);
+    return new Totals(new DeadLetterBlocks());
   }
 
   /**
@@ -91,15 +88,6 @@ public final class Combiner {
     return recordCount;
   }
 
-  /** Returns the size of the state so far, with its {@link ResultBound}. */
-  public StateSize computeSize(int keyGroupCount) {
-    StateSize size = StateSize.ZERO;
-    for (Totals totals : totalsByOutputId.values()) {
-      size = size.addOutput(totals.resultBound.computeSize(totals.state, keyGroupCount));
-    }
-    return size;
-  }
-
   /** Returns the number of groups, over all views. */
   public long getKeyCount() {
     return totalsByOutputId.values().stream().mapToLong(totals -> totals.state.getKeyCount()).sum();
@@ -127,16 +115,30 @@ public final class Combiner {
     return parts;
   }
 
-  /** Returns the memory of the views' groups, which excludes dead letters. */
-  public long getGroupMemoryBytes() {
-    return IntStream.range(0, plan.views().size()).mapToLong(tables::getOwnMemoryBytes).sum();
+  /** Returns the memory of the groups and dead letters. Keys that views share count once. */
+  public long getMemoryBytes() {
+    long byteCount = 0;
+    for (int index = 0; index < plan.views().size(); index++) {
+      byteCount += tables.getOwnMemoryBytes(index);
+    }
+    for (var entry : totalsByOutputId.entrySet()) {
+      byteCount += entry.getKey() < 0 ? entry.getValue().state.getMemoryBytes() : 0;
+    }
+    return byteCount;
+  }
+
+  /** As {@link #getMemoryBytes} after {@link #split}, which copies shared keys for each view. */
+  public long getSplitBytes() {
+    return totalsByOutputId.values().stream()
+        .mapToLong(totals -> totals.state.getMemoryBytes())
+        .sum();
   }
 
   /**
-   * Passes all groups to {@code consumer} in blocks of about {@code blockBytes}, and then removes
-   * them. The counts and dead letters remain. If {@code consumer} throws, nothing changes.
+   * Passes all groups and dead letters to {@code consumer} in blocks of about {@code blockBytes},
+   * and then removes them. The counts remain. If {@code consumer} throws, nothing changes.
    */
-  public void drainGroups(
+  public void drainState(
       IntFunction<KeyGroups> keyGroupsByViewId, int blockBytes, BlockConsumer consumer) {
     for (int index = 0; index < plan.views().size(); index++) {
       ViewDefinition view = plan.views().get(index);
@@ -147,6 +149,21 @@ public final class Combiner {
           EncodedState block = new EncodedState(view.id(), 0, 0, 0, 0, table.encodeGroups(groups));
           consumer.accept(view.id(), keyGroup, block.encode());
         }
+      }
+    }
+    totalsByOutputId.forEach(
+        (outputId, totals) -> {
+          if (totals.state instanceof DeadLetterBlocks deadLetters) {
+            deadLetters.encodeSlices(
+                blockBytes,
+                slice ->
+                    consumer.accept(
+                        outputId, 0, new EncodedState(outputId, 0, 0, 0, 0, slice).encode()));
+          }
+        });
+    for (Totals totals : totalsByOutputId.values()) {
+      if (totals.state instanceof DeadLetterBlocks) {
+        totals.state = new DeadLetterBlocks();
       }
     }
     tables = new GroupTables(plan);

@@ -18,9 +18,6 @@ final class DeadLetterEncoder {
   private static final int MAX_TOTAL_COPY_BYTES = 32 << 20;
   private static final int SHORT_COPY_BYTES = 1 << 10;
 
-  /** The payloads of all rows of one record. */
-  static final int MAX_RECORD_BYTES = MAX_PAYLOAD_BYTES + MAX_TOTAL_COPY_BYTES;
-
   private static final long WINDOW_MILLIS = 1000;
 
   private final String tableName;

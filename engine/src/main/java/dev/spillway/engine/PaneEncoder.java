@@ -1,40 +1,65 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.SortedRuns;
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
+import java.util.Arrays;
+import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the unfinalized groups of one pane, as chunks that can be merged one by one. */
 final class PaneEncoder implements ResultEncoder.Content {
   private final int viewId;
   private final GroupTable table;
-  private int nextGroup;
+  private final int[] groups;
+  private int nextIndex;
 
-  PaneEncoder(int viewId, GroupTable table) {
+  PaneEncoder(int viewId, GroupTable table, int[] groups) {
+    this.groups = groups;
     this.viewId = viewId;
     this.table = table;
   }
 
+  /** As an instance for a table with all groups of {@code runs}, which must have one. */
+  static ResultEncoder.Content encodeRuns(int viewId, SortedRuns runs) {
+    return new ResultEncoder.Content() {
+      private final Iterator<SortedRuns.Range> ranges = runs.readRanges();
+      private @Nullable PaneEncoder current;
+
+      @Override
+      public ResultEncoder.Piece encodeNext(int targetBytes) {
+        if (current == null) {
+          SortedRuns.Range range = ranges.next();
+          current = new PaneEncoder(viewId, range.table(), range.groups());
+        }
+        ResultEncoder.Piece piece = current.encodeNext(targetBytes);
+        current = piece.isLast() ? null : current;
+        boolean isLast = piece.isLast() && !ranges.hasNext();
+        return new ResultEncoder.Piece(piece.bytes(), piece.rowCount(), isLast, 0);
+      }
+    };
+  }
+
   @Override
   public ResultEncoder.Piece encodeNext(int targetBytes) {
-    int remainingCount = table.getGroupCount() - nextGroup;
+    int remainingCount = groups.length - nextIndex;
     if (remainingCount == 0) {
       return new ResultEncoder.Piece(ByteBuffer.allocate(0), 0, true, 0);
     }
     long averageBytes = Math.ceilDiv(table.getMemoryBytes(), table.getGroupCount());
     int groupCount = Math.clamp(targetBytes / Math.max(1, averageBytes), 1, remainingCount);
-    ByteBuffer groups = encodeGroups(groupCount);
+    ByteBuffer encoded = encodeGroups(groupCount);
     // Groups with long strings can be far above the average.
-    while (groups.remaining() > 2L * targetBytes && groupCount > 1) {
+    while (encoded.remaining() > 2L * targetBytes && groupCount > 1) {
       groupCount /= 2;
-      groups = encodeGroups(groupCount);
+      encoded = encodeGroups(groupCount);
     }
-    nextGroup += groupCount;
-    ByteBuffer bytes = new EncodedState(viewId, 0, 0, 0, 0, groups).encode();
+    nextIndex += groupCount;
+    ByteBuffer bytes = new EncodedState(viewId, 0, 0, 0, 0, encoded).encode();
     return new ResultEncoder.Piece(bytes, groupCount, groupCount == remainingCount, 0);
   }
 
   private ByteBuffer encodeGroups(int groupCount) {
-    return table.encodeGroups(IntStream.range(nextGroup, nextGroup + groupCount).toArray());
+    return table.encodeGroups(Arrays.copyOfRange(groups, nextIndex, nextIndex + groupCount));
   }
 }

@@ -54,14 +54,6 @@ public final class TaskExecutor {
   private static final int MAX_VECTOR_TEXT_BYTES = 1 << 20;
   private static final int MAX_SHARED_STRING_BYTES = 32 << 20;
 
-  // The limits of tryExecute, for an executor's heap and for its node's.
-  private static final int MAX_TABLE_BYTES = 192 << 20;
-  private static final int MAX_PARTIAL_BYTES = 16 << 20;
-  private static final int MAX_RECORD_TABLE_BYTES = 320 << 20;
-
-  /** The limit of the partial of one record, which must fit an executor's message. */
-  public static final int MAX_RECORD_PARTIAL_BYTES = 127 << 20;
-
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
   private final RecordBatchReader reader = new RecordBatchReader(arena);
@@ -176,7 +168,7 @@ public final class TaskExecutor {
 
   /** Returns the partial of {@code ranges}, for {@link Combiner#add}. */
   public ByteBuffer execute(List<BatchRange> ranges) {
-    return computePartial(ranges, Long.MAX_VALUE, Long.MAX_VALUE);
+    return tryExecute(ranges, TaskLimits.NONE);
   }
 
   /** Returns the progress of the running task. An aborted task returns an empty buffer. */
@@ -199,16 +191,9 @@ public final class TaskExecutor {
     return oversizedViewIds;
   }
 
-  /** As {@link #execute}, but returns an empty buffer if the task is too large. */
-  public ByteBuffer tryExecute(List<BatchRange> ranges) {
-    return ranges.size() == 1 && ranges.getFirst().recordCount() == 1
-        ? computePartial(ranges, MAX_RECORD_TABLE_BYTES, MAX_RECORD_PARTIAL_BYTES)
-        : computePartial(ranges, MAX_TABLE_BYTES, MAX_PARTIAL_BYTES);
-  }
-
-  private ByteBuffer computePartial(
-      List<BatchRange> ranges, long maxTableBytes, long maxPartialBytes) {
-    TaskOutput output = new TaskOutput(plan, maxTableBytes);
+  /** As {@link #execute}, but returns an empty buffer if the output exceeds {@code limits}. */
+  public ByteBuffer tryExecute(List<BatchRange> ranges, TaskLimits limits) {
+    TaskOutput output = new TaskOutput(plan, limits);
     getProgress().reset();
     long recordCount = 0;
     rowCount = 0;
@@ -228,9 +213,7 @@ public final class TaskExecutor {
     aggregateRows(ranges, output, literalBytes);
     arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
     ByteBuffer partial =
-        isDiscarded(output)
-            ? ByteBuffer.allocate(0)
-            : output.encodePartial(recordCount, maxPartialBytes);
+        isDiscarded(output) ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
     if (!partial.hasRemaining() && !getProgress().isAborted()) {
       oversizedViewIds = output.listLargestViewIds(poisonReasons.keySet());
     }

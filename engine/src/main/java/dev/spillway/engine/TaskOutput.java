@@ -30,11 +30,12 @@ final class TaskOutput {
   private final ByteArena rowText = new ByteArena(0);
   private final ByteArena payloadBytes = new ByteArena(0);
   private final long[] tableBytesByView;
-  private final long maxBytes;
-  private long memoryBytes;
+  private final TaskLimits limits;
+  private long tableBytes;
+  private long deadLetterBytes;
 
-  TaskOutput(TablePlan plan, long maxBytes) {
-    this.maxBytes = maxBytes;
+  TaskOutput(TablePlan plan, TaskLimits limits) {
+    this.limits = limits;
     this.plan = plan;
     tables = new GroupTables(plan);
     tableBytesByView = new long[plan.views().size()];
@@ -98,7 +99,7 @@ final class TaskOutput {
           letter.viewIndex == ALL_VIEWS ? null : plan.views().get(letter.viewIndex).name();
       int length = letter.payload == null ? 0 : letter.payload.remaining();
       DeadLetterEncoder encoder = getSection(letter.viewIndex).encoder;
-      memoryBytes -= encoder.getMemoryBytes();
+      deadLetterBytes -= encoder.getMemoryBytes();
       encoder.addRow(
           letter.range,
           letter.recordIndex,
@@ -107,14 +108,14 @@ final class TaskOutput {
           letter.reason,
           letter.payload,
           DeadLetterEncoder.getKeptLength(length, index, letters.size()));
-      memoryBytes += encoder.getMemoryBytes();
+      deadLetterBytes += encoder.getMemoryBytes();
     }
   }
 
   /** Counts what a view's table has gained since the last call. */
   void updateTableBytes(int viewIndex) {
     long byteCount = tables.getOwnMemoryBytes(viewIndex);
-    memoryBytes += byteCount - tableBytesByView[viewIndex];
+    tableBytes += byteCount - tableBytesByView[viewIndex];
     tableBytesByView[viewIndex] = byteCount;
   }
 
@@ -131,17 +132,18 @@ final class TaskOutput {
   }
 
   boolean isOversized() {
-    return memoryBytes > maxBytes;
+    return tableBytes > limits.tableBytes() || deadLetterBytes > limits.deadLetterBytes();
   }
 
-  /** Returns an empty buffer if the sections exceed {@code maxPartialBytes}. */
-  ByteBuffer encodePartial(long recordCount, long maxPartialBytes) {
+  /** Returns an empty buffer if the sections exceed their limits. */
+  ByteBuffer encodePartial(long recordCount) {
     List<EncodedState> sections = new ArrayList<>();
     DeadLetterSection table = getSection(ALL_VIEWS);
     List<EncodedState> deadLetterSections = new ArrayList<>();
     deadLetterSections.add(table.encode(-plan.table().id(), recordCount));
     long byteCount = deadLetterSections.getFirst().getMaxEncodedBytes();
-    for (int index = 0; index < plan.views().size() && byteCount <= maxPartialBytes; index++) {
+    long groupBytes = 0;
+    for (int index = 0; index < plan.views().size(); index++) {
       int viewId = plan.views().get(index).id();
       DeadLetterSection own = deadLetters.get(index);
       long deadLetterCount = table.recordCount + (own == null ? 0 : own.recordCount);
@@ -149,14 +151,17 @@ final class TaskOutput {
       sections.add(
           new EncodedState(
               viewId, recordCount, deadLetterCount, digest, 0, tables.encodeSection(index)));
-      byteCount += sections.getLast().getMaxEncodedBytes();
+      groupBytes += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
         deadLetterSections.add(own.encode(-viewId, recordCount));
         byteCount += deadLetterSections.getLast().getMaxEncodedBytes();
       }
+      if (groupBytes > limits.groupBytes() || groupBytes + byteCount > limits.partialBytes()) {
+        return ByteBuffer.allocate(0);
+      }
     }
     sections.addAll(deadLetterSections);
-    return byteCount > maxPartialBytes
+    return byteCount > limits.partialBytes()
         ? ByteBuffer.allocate(0)
         : Partials.encode(recordCount, sections);
   }

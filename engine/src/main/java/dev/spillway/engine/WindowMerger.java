@@ -9,23 +9,40 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.result.RowBound;
+import dev.spillway.engine.result.RangeRowSource;
+import dev.spillway.engine.result.RankedRuns;
 import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
+import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the contributions to one output, window and key group, and produces its rows. A top-k has
  * two stages: a merger per key group calls {@link #selectCandidates}, and a separate merger
  * receives those through {@link #addCandidates}. No method fails on users' data. Not thread-safe.
+ *
+ * <p>The state can move to a {@link BlockStore} at any time, with {@link #spillState}. Such a
+ * merger ends in these steps, each of which can be repeated if the store has thrown:
+ *
+ * <ol>
+ *   <li>{@link #spillState} once more, and {@link #limitFanIn};
+ *   <li>for the result of a top-k {@link #rankRuns}, and for candidates {@link #drainCandidates};
+ *   <li>{@link #finish}, {@link #finishPane} or {@link #selectCandidates}, as without spilling.
+ * </ol>
  */
 public final class WindowMerger {
+  /**
+   * The limit of a row's text, and of its strings. A result is encoded in chunks, but each row is
+   * in memory as a whole. The expressions that do not fit fail.
+   */
+  static final int MAX_ROW_BYTES =
+      (int) Math.min(512 << 20, (16 << 20) + Runtime.getRuntime().maxMemory() / 10);
 
   /** The digest of candidates that differ in theirs. No set of dead letters matches it. */
   private static final long CONFLICT_DIGEST = -1;
@@ -37,10 +54,12 @@ public final class WindowMerger {
 
   private OutputState state;
 
-  /** The groups that {@link #spillGroups} has removed from {@link #state}. */
+  /** The groups that {@link #spillState} has removed from {@link #state}. */
   private @Nullable SortedRuns runs;
 
-  private final ResultBound resultBound;
+  /** Replaces {@link #runs} for the result of a top-k. */
+  private @Nullable RankedRuns rankedRuns;
+
   private final int maxRowBytes;
   private long recordCount;
   private long deadLetterCount;
@@ -50,7 +69,7 @@ public final class WindowMerger {
 
   /** {@code view} is empty for dead letters. */
   public WindowMerger(int outputId, Optional<ViewDefinition> view) {
-    this(outputId, view, RowBound.MAX_BYTES);
+    this(outputId, view, MAX_ROW_BYTES);
   }
 
   WindowMerger(int outputId, Optional<ViewDefinition> view, int maxRowBytes) {
@@ -58,7 +77,6 @@ public final class WindowMerger {
     this.outputId = outputId;
     this.view = view.orElse(null);
     state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
-    resultBound = view.map(ResultBound::of).orElse(ResultBound.NONE);
   }
 
   public WindowMerger(TablePlan plan, int outputId) {
@@ -81,22 +99,59 @@ public final class WindowMerger {
     deadLetterDigest += contribution.deadLetterDigest();
   }
 
-  /**
-   * Moves the groups of a view's contributions out of memory. The sizes then count only later ones.
-   *
-   * @param store returns the reader of a block of about {@code blockBytes}. If it throws, nothing
-   *     changes
-   */
-  public void spillGroups(int blockBytes, Function<ByteBuffer, Supplier<ByteBuffer>> store) {
-    if (view == null || hasCandidates) {
-      throw new IllegalStateException("output " + outputId + " has dead letters or candidates");
-    }
-    if (state.getKeyCount() > 0) {
-      SortedRuns extended = runs == null ? new SortedRuns(view, blockBytes) : runs;
-      extended.addStoredRun((GroupTable) state, store);
+  /** Moves the state out of memory. The sizes then count only what is added later. */
+  public void spillState(BlockStore store) {
+    if (view == null) {
+      ((DeadLetterBlocks) state).spillBlocks(store);
+    } else if (state.getKeyCount() > 0) {
+      SortedRuns extended = runs == null ? new SortedRuns(view, store.blockBytes()) : runs;
+      extended.addRun((GroupTable) state, store);
       runs = extended;
       state = new GroupTable(view);
     }
+  }
+
+  /** Merges spilled runs until reading all of them at once needs little memory. */
+  public void limitFanIn(BlockStore store) {
+    if (view == null) {
+      ((DeadLetterBlocks) state).limitFanIn(store);
+    } else if (runs != null) {
+      runs.limitFanIn(store);
+    }
+  }
+
+  /** Sorts the spilled groups of a top-k into the order of its result. */
+  public void rankRuns(long windowStart, long windowEnd, BlockStore store) {
+    if (runs != null && getView().topK().isPresent()) {
+      var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+      rankedRuns = new RankedRuns(getView(), createFinalizer, getRuns(), omittedGroupCount, store);
+      runs = null;
+    }
+  }
+
+  /**
+   * Passes the candidates among the spilled groups to {@code consumer}, as arguments of {@link
+   * #addCandidates} with their result group, and removes those groups. Each key range yields its
+   * own top-k, so the ranking receives more candidates than it would from a table in memory.
+   */
+  public void drainCandidates(
+      long windowStart,
+      long windowEnd,
+      KeyGroups resultGroups,
+      ObjIntConsumer<ByteBuffer> consumer) {
+    if (runs == null) {
+      return;
+    }
+    var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+    for (var ranges = getRuns().readRanges(); ranges.hasNext(); ) {
+      SortedRuns.Range range = ranges.next();
+      List<ViewFinalizer.Candidates> candidatesByGroup =
+          createFinalizer.apply(range.table()).selectCandidates(range.groups(), resultGroups);
+      for (int group = 0; group < candidatesByGroup.size(); group++) {
+        consumer.accept(encodeCandidates(candidatesByGroup.get(group)), group);
+      }
+    }
+    runs = null;
   }
 
   /** Adds the counts of a pane, which its chunks do not hold. */
@@ -114,35 +169,38 @@ public final class WindowMerger {
     return state.getKeyCount();
   }
 
-  /** Returns the size of the state so far, with its {@link ResultBound}. */
-  public StateSize computeSize(int keyGroupCount) {
-    return resultBound.computeSize(state, keyGroupCount);
+  /** Returns the memory of the state that is not spilled. */
+  public long getMemoryBytes() {
+    return state.getMemoryBytes();
+  }
+
+  /** Returns at least the length of the strings of any one group that is not spilled. */
+  public long getMaxGroupBytes() {
+    return state instanceof GroupTable table ? table.getMaxGroupBytes() : 0;
   }
 
   /** Returns this key group's best groups for each result group, with their complete aggregates. */
   public List<ByteBuffer> selectCandidates(
       long windowStart, long windowEnd, KeyGroups resultGroups) {
-    if (view == null) {
-      throw new IllegalStateException("the dead letters have no top-k");
-    }
-    Function<GroupTable, ViewFinalizer> createFinalizer =
-        getFinalizerFactory(windowStart, windowEnd);
-    List<ViewFinalizer.Candidates> candidatesByGroup =
-        runs == null
-            ? createFinalizer.apply((GroupTable) state).selectCandidates(resultGroups)
-            : takeRuns().selectCandidates(createFinalizer, resultGroups);
-    return candidatesByGroup.stream()
-        .map(
-            candidates ->
-                new EncodedState(
-                        outputId,
-                        recordCount,
-                        deadLetterCount,
-                        deadLetterDigest,
-                        candidates.unlistedOmissionCount(),
-                        candidates.groups())
-                    .encode())
+    checkNoRuns();
+    GroupTable table = (GroupTable) state;
+    return getFinalizerFactory(windowStart, windowEnd)
+        .apply(table)
+        .selectCandidates(table.listGroups(), resultGroups)
+        .stream()
+        .map(this::encodeCandidates)
         .toList();
+  }
+
+  private ByteBuffer encodeCandidates(ViewFinalizer.Candidates candidates) {
+    return new EncodedState(
+            outputId,
+            recordCount,
+            deadLetterCount,
+            deadLetterDigest,
+            candidates.unlistedOmissionCount(),
+            candidates.groups())
+        .encode();
   }
 
   /**
@@ -171,15 +229,6 @@ public final class WindowMerger {
   }
 
   public ResultEncoder finish(long windowStart, long windowEnd, Partitioning partitioning) {
-    if (runs != null) {
-      var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
-      if (Objects.requireNonNull(view).topK().isEmpty()) {
-        return createEncoder(takeRuns().encodeRows(createFinalizer, partitioning, windowEnd - 1));
-      }
-      var candidates = takeRuns().selectCandidates(createFinalizer, KeyGroups.SINGLE).getFirst();
-      state.merge(candidates.groups());
-      omittedGroupCount += candidates.unlistedOmissionCount();
-    }
     return createEncoder(
         ResultEncoder.createBatchContent(
             openRows(windowStart, windowEnd, partitioning), windowEnd - 1));
@@ -187,24 +236,34 @@ public final class WindowMerger {
 
   /** Ends the merge of a pane, whose groups stay unfinalized. */
   public ResultEncoder finishPane() {
+    GroupTable table = (GroupTable) state;
     return createEncoder(
         runs == null
-            ? new PaneEncoder(outputId, (GroupTable) state)
-            : takeRuns().encodePane(outputId));
+            ? new PaneEncoder(outputId, table, table.listGroups())
+            : PaneEncoder.encodeRuns(outputId, getRuns()));
   }
 
-  /** Returns all groups, and leaves this merger with none. */
-  private RangeFinalizer takeRuns() {
-    SortedRuns allRuns = Objects.requireNonNull(runs);
-    allRuns.addRetainedRun((GroupTable) state);
-    runs = null;
-    state = new GroupTable(Objects.requireNonNull(view));
-    return new RangeFinalizer(view, allRuns);
+  /** Returns the runs, which must hold all groups. */
+  private SortedRuns getRuns() {
+    if (state.getKeyCount() > 0) {
+      throw new IllegalStateException("output " + outputId + " is only partly spilled");
+    }
+    return Objects.requireNonNull(runs);
+  }
+
+  private void checkNoRuns() {
+    if (runs != null) {
+      throw new IllegalStateException("the spilled groups of output " + outputId + " are unranked");
+    }
+  }
+
+  private ViewDefinition getView() {
+    return Objects.requireNonNull(view, "dead letters have no view");
   }
 
   private Function<GroupTable, ViewFinalizer> getFinalizerFactory(
       long windowStart, long windowEnd) {
-    ViewDefinition definition = Objects.requireNonNull(view);
+    ViewDefinition definition = getView();
     return table -> new ViewFinalizer(definition, table, windowStart, windowEnd, maxRowBytes);
   }
 
@@ -216,11 +275,17 @@ public final class WindowMerger {
     if (view == null) {
       return ((DeadLetterBlocks) state).openRows();
     }
+    if (rankedRuns != null) {
+      return rankedRuns.openRows(partitioning);
+    }
+    var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+    if (runs != null && view.topK().isEmpty()) {
+      return RangeRowSource.openKeyedRows(view, createFinalizer, getRuns(), partitioning);
+    }
+    checkNoRuns();
     return state.getKeyCount() == 0
         ? _ -> true
-        : getFinalizerFactory(windowStart, windowEnd)
-            .apply((GroupTable) state)
-            .openRows(omittedGroupCount, partitioning);
+        : createFinalizer.apply((GroupTable) state).openRows(omittedGroupCount, partitioning);
   }
 
   private EncodedState readState(ByteBuffer encoded) {

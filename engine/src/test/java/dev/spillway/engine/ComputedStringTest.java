@@ -8,18 +8,18 @@ import static dev.spillway.engine.Plans.createAggregate;
 import static dev.spillway.engine.Plans.createCall;
 import static dev.spillway.engine.Plans.createLiteral;
 import static dev.spillway.engine.Plans.createPlan;
-import static dev.spillway.engine.StateLimitTest.computeBound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.batch.BatchRange;
-import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A view stores no string that is longer than what was reserved for it. */
 class ComputedStringTest {
+  private static final int GROUP_OVERHEAD_BYTES = 16;
   private static final Expression PADDED_TO_ID =
       callString(ScalarFunction.LPAD, NAME, ID, createLiteral("x"));
 
@@ -44,36 +45,17 @@ class ComputedStringTest {
 
   @ParameterizedTest
   @MethodSource("listExpandingKeys")
-  void theReservationCoversAnExpandingKey(Expression key) {
+  void theLengthBoundCoversAnExpandingKey(Expression key) {
     TablePlan plan = createPlan(new ViewBuilder(List.of(key), COUNT_ALL));
     BatchRange batch = createBatch("ΐ".repeat(500));
 
     ByteBuffer partial = new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(batch));
     assertThat(Partials.hasDeadLetters(partial)).isFalse();
-    assertThat(computeBound(plan, batch))
-        .isBetween((long) partial.remaining(), 3L * partial.remaining());
-  }
-
-  @Test
-  void outputColumnsReserveDiskSpaceAndNoMemory() {
-    ViewBuilder view = new ViewBuilder(List.of(ID), COUNT_ALL);
-    Expression digest = callString(ScalarFunction.CAST, view.getKey(0));
-    for (int index = 0; index < 20; index++) {
-      digest = callString(ScalarFunction.SHA256, digest);
-      view.addOutput("digest" + index, digest);
-    }
-    TablePlan plan = createPlan(view);
-    BatchRange batch = createBatch("");
-    Combiner combiner = new Combiner(plan);
-    combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(batch)));
-
-    long digestBytes = 20L * 64 * batch.recordCount();
-    StateSize reserved =
-        new StateBound(plan)
-            .computeSize(batch.batch(), batch.recordCount(), new DecompressedSize())
-            .state();
-    assertThat(List.of(reserved, combiner.computeSize(1)))
-        .allMatch(size -> size.resultBytes() > digestBytes && size.totalBytes() < digestBytes / 10);
+    int inputBytes = 2 + "ΐ".repeat(500).getBytes(StandardCharsets.UTF_8).length;
+    LengthBound bound = LengthBound.of(key);
+    double keyBytes = bound.constantBytes() + bound.getMaxFactor() * inputBytes;
+    assertThat((keyBytes + GROUP_OVERHEAD_BYTES) * batch.recordCount())
+        .isBetween((double) partial.remaining(), 3.0 * partial.remaining());
   }
 
   @Test
@@ -123,10 +105,11 @@ class ComputedStringTest {
                 .toArray(ViewBuilder[]::new));
     TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
 
-    assertThat(executor.tryExecute(List.of(createBatch(""))).hasRemaining())
+    TaskLimits limits = TaskLimits.forPartialBytes(TaskLimits.MAX_ORDINARY_PARTIAL_BYTES);
+    assertThat(executor.tryExecute(List.of(createBatch("")), limits).hasRemaining())
         .isNotEqualTo(isDeclined);
     List<BatchRange> oneRecord = List.of(Pipeline.createRange(0, 0, List.of("{'name':'a'}")));
-    assertThat(executor.tryExecute(oneRecord))
+    assertThat(executor.tryExecute(oneRecord, limits))
         .isEqualTo(new TaskExecutor(plan, Pipeline.UDFS).execute(oneRecord));
   }
 

@@ -153,7 +153,7 @@ class DeadLetterTest {
     TablePlan plan = createPlan(new ViewBuilder(List.of(ID)));
     Combiner combiner = new Combiner(plan);
     combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(marked)));
-    WindowMerger merger = new WindowMerger(-1, Optional.empty(), BatchSize.MAX_ROW_BYTES);
+    WindowMerger merger = new WindowMerger(-1, Optional.empty(), WindowMerger.MAX_ROW_BYTES);
 
     merger.add(combiner.split(-1, KeyGroups.SINGLE)[0]);
 
@@ -283,7 +283,7 @@ class DeadLetterTest {
 
     combiner.add(new TaskExecutor(COUNT_PLAN, Pipeline.UDFS).execute(ranges));
 
-    assertThat(combiner.computeSize(1).totalBytes()).isBetween(5000L, 200_000L);
+    assertThat(combiner.getMemoryBytes()).isBetween(5000L, 200_000L);
     List<String> rows = new Pipeline(COUNT_PLAN, ranges, 0).getRows(DEAD_LETTERS);
     assertThat(rows).hasSize(5001);
     assertThat(rows.getLast())

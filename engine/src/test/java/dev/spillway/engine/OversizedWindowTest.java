@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.spill.BlockStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,13 +17,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A committed window that admission would have refused, as release 0.2.0 can leave one. */
+/** A window of 60 MB is published with a heap of 48 MiB, whatever its state consists of. */
 class OversizedWindowTest {
   private static final int BATCH_COUNT = 40;
   private static final int BATCH_RECORD_COUNT = 1_000;
@@ -33,17 +32,18 @@ class OversizedWindowTest {
 
   enum Content {
     GROUPS,
-    TOP_K,
+    TOP_K_PER_KEY,
+    OVERALL_TOP_K,
     DEAD_LETTERS
   }
 
   @ParameterizedTest
-  @CsvSource({"48m, GROUPS", "768m, TOP_K", "768m, DEAD_LETTERS"})
-  void isPublished(String heapSize, Content content) throws Exception {
+  @EnumSource
+  void isPublished(Content content) throws Exception {
     Process process =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx" + heapSize,
+                "-Xmx48m",
                 "-cp",
                 System.getProperty("java.class.path"),
                 OversizedWindowTest.class.getName(),
@@ -55,41 +55,32 @@ class OversizedWindowTest {
     assertThat(process.waitFor()).as(output).isZero();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "M3: the rows that a top-k keeps must fit the heap",
-      withExceptions = AssertionError.class)
-  void topKIsPublishedWithAHeapSmallerThanItsRows() throws Exception {
-    isPublished("48m", Content.TOP_K);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N361: the compressed dead letters of one second must fit the heap",
-      withExceptions = AssertionError.class)
-  void deadLettersArePublishedWithAHeapSmallerThanTheirRows() throws Exception {
-    isPublished("48m", Content.DEAD_LETTERS);
-  }
-
   /** Computes the window, and throws unless it has one row per record. */
   public static void main(String[] arguments) throws IOException {
     Content content = Content.valueOf(arguments[1]);
     boolean isValid = content != Content.DEAD_LETTERS;
     var view = new Plans.ViewBuilder(List.of(Plans.NAME), Plans.COUNT_ALL);
-    var plan = Plans.createPlan(content == Content.TOP_K ? view.setTopK(1, 0) : view);
+    var plan =
+        Plans.createPlan(
+            switch (content) {
+              case GROUPS, DEAD_LETTERS -> view;
+              case TOP_K_PER_KEY -> view.setTopK(1, 0);
+              case OVERALL_TOP_K -> view.setTopK(BATCH_COUNT * BATCH_RECORD_COUNT);
+            });
     TaskExecutor executor = new TaskExecutor(plan, Pipeline.UDFS);
     Combiner combiner = new Combiner(plan);
     int outputId = isValid ? 1 : -plan.table().id();
     WindowMerger merger = new WindowMerger(plan, outputId);
     try (DiskBlocks blocks = new DiskBlocks(new RandomAccessFile(arguments[0], "rw"))) {
+      BlockStore store = new BlockStore(BLOCK_BYTES, blocks::storeBlock);
       for (int index = 0; index < BATCH_COUNT; index++) {
         combiner.add(executor.execute(List.of(createBatch(index * BATCH_RECORD_COUNT, isValid))));
-        combiner.drainGroups(_ -> KeyGroups.SINGLE, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
-        if (isValid) {
-          merger.spillGroups(BLOCK_BYTES, blocks::storeBlock);
-        }
+        combiner.drainState(_ -> KeyGroups.SINGLE, BLOCK_BYTES, (_, _, rows) -> merger.add(rows));
+        merger.spillState(store);
       }
       merger.add(combiner.split(outputId, KeyGroups.SINGLE)[0]);
+      merger.limitFanIn(store);
+      merger.rankRuns(0, 1000, store);
       ResultEncoder encoder = merger.finish(0, 1000);
       int rowCount = 0;
       ResultChunk chunk;

@@ -4,7 +4,6 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.Refusal;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 
 /** Decides whether a node accepts new batches. Called on the main loop. */
 @FunctionalInterface
@@ -18,22 +17,9 @@ public interface Admission {
 
     /** It gets {@code outcome}, unless it is a retry of a committed batch. */
     record Rejected(AppendResult outcome) implements Decision {}
-
-    /** Ask again once {@code measurement} has completed, on the main loop. */
-    record Deferred(CompletableFuture<?> measurement) implements Decision {}
   }
 
   Decision admitBatch(long chunkId, ProducerBatch batch);
-
-  /** Returns the version of the catalog by which batches are judged now. */
-  default long getCatalogVersion() {
-    return Long.MAX_VALUE;
-  }
-
-  /** Returns whether the sequencer refuses what was admitted under {@code catalogVersion}. */
-  default boolean isOutdated(int tableId, long catalogVersion) {
-    return false;
-  }
 
   /** Called when the log refuses a batch for a cause of its own, without asking. */
   default void onRefused(Refusal refusal) {}

@@ -68,7 +68,6 @@ final class InputAppender {
     int byteCount;
 
     long proposedNanos;
-    long catalogVersion;
 
     PendingChunk(ProposalQueue.Slot slot, long sealNanos) {
       this.slot = slot;
@@ -90,7 +89,6 @@ final class InputAppender {
   private final ChunkTimer timer;
 
   private final ReorderBuffer reorderBuffer;
-  private final DeferredArrivals deferred;
   private final Queue<Arrival> newArrivals = new ConcurrentLinkedQueue<>();
 
   /** The batches of the next chunks: those that the reorder buffer released, and then new ones. */
@@ -126,7 +124,6 @@ final class InputAppender {
     nextSealNanos = environment.clock().getMonotonicNanos();
 
     reorderBuffer = new ReorderBuffer(nextSealNanos, this::requeueArrival);
-    deferred = new DeferredArrivals(this::requeueArrival);
   }
 
   private void requeueArrival(Arrival arrival) {
@@ -218,7 +215,6 @@ final class InputAppender {
   private void sealChunk() {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
-    chunk.catalogVersion = admission.getCatalogVersion();
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
     boolean hasDiskSpace = replicator.hasDiskSpace();
     Set<Integer> tableIds = new HashSet<>();
@@ -229,14 +225,7 @@ final class InputAppender {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
       Refusal refusal = findRefusal(batch.tableId(), hasDiskSpace).orElse(null);
-      if (refusal == null && deferred.tryHoldSuccessor(arrival)) {
-        continue;
-      }
       Decision decision = refusal == null ? admission.admitBatch(slot.id, batch) : refuse(refusal);
-      if (decision instanceof Decision.Deferred(var measurement)) {
-        deferred.hold(arrival, measurement);
-        continue;
-      }
       if (decision instanceof Decision.Rejected(AppendResult outcome)) {
         chunk.rejectionByIndex.put(chunk.batches.size(), outcome);
       }
@@ -283,13 +272,6 @@ final class InputAppender {
               Cause.REPLICATION,
               (MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication"));
     }
-    if (!deferred.canHold(tableId)) {
-      return Optional.of(
-          Refusal.forOneNode(
-              tableId,
-              Cause.MEMORY,
-              "too many large batches of this table are waiting to be measured"));
-    }
     return hasDiskSpace
         ? indexRefusalReason.map(reason -> Refusal.forOneNode(tableId, Cause.MEMORY, reason))
         : Optional.of(Refusal.forOneNode(tableId, Cause.DISK, DISKS_FULL_REASON));
@@ -324,8 +306,7 @@ final class InputAppender {
 
   private void propose(PendingChunk chunk, ChunkDescriptor descriptor) {
     chunk.proposedNanos = environment.clock().getMonotonicNanos();
-    link.propose(
-        chunk.slot, new Command.CommitInput(descriptor, chunk.batches, chunk.catalogVersion));
+    link.propose(chunk.slot, new Command.CommitInput(descriptor, chunk.batches));
   }
 
   void onBatchesSequenced(long chunkId, List<AppendResult> outcomes) {
@@ -340,14 +321,6 @@ final class InputAppender {
       AppendResult outcome = outcomes.get(index);
       Arrival arrival = chunk.arrivals.get(index);
       BatchDescriptor batch = chunk.batches.get(index);
-      if (outcome.status() == Status.REFUSED
-          && !batch.isRefused()
-          && !arrival.result().isDone()
-          && admission.isOutdated(batch.tableId(), chunk.catalogVersion)) {
-        // The table's new views must judge it too.
-        requeueArrival(arrival);
-        continue;
-      }
       if (outcome.status() == Status.REFUSED || batch.isRefused()) {
         reorderBuffer.suspendHolding(nowNanos);
       } else if (outcome.status() == Status.SEQUENCE_GAP
@@ -377,7 +350,6 @@ final class InputAppender {
   /** Tells the waiting producers that the outcome is unknown. Their chunks may still commit. */
   void failPending(String cause) {
     AppendResult unknown = AppendResult.reject(Status.UNAVAILABLE, cause);
-    deferred.rejectAll(unknown);
     pendingChunks
         .values()
         .forEach(chunk -> chunk.arrivals.forEach(arrival -> arrival.result().complete(unknown)));

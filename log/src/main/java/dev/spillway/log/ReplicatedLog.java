@@ -257,34 +257,12 @@ public final class ReplicatedLog {
     appender.setAdmission(admission);
   }
 
-  /**
-   * Keeps disk space free for results of {@code byteCount} from this node, and as much from its
-   * peers.
-   */
-  public void reserveResultBytes(long byteCount) {
-    store.reserveResultBytes(ChunkTable.REPLICA_COUNT * byteCount);
-  }
-
-  /**
-   * Returns the disk space that the results of this node's unfinished windows may need. They may
-   * take half of the reserved space, which enough nodes have whenever input is accepted.
-   */
-  public long computeDiskQuotaBytes() {
-    return computeDiskQuotaBytes(getState().getNodes().computeMajorityFreeDiskBytes());
-  }
-
-  /** Returns what {@link #computeDiskQuotaBytes()} would be with empty disks. */
-  public long computeMaxDiskQuotaBytes() {
-    return computeDiskQuotaBytes(
-        getState().getResults().computeMajorityDiskBytes(getState().getMembership()));
-  }
-
-  private long computeDiskQuotaBytes(long freeBytes) {
-    long halfReserveBytes = config.reservedDiskBytes() / 2;
-    long usableBytes = Math.max(halfReserveBytes, freeBytes - halfReserveBytes);
-    // A disk also holds replicas of other nodes' results.
-    return usableBytes
-        / Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT);
+  /** Returns the disk space that the results of this node's unfinished windows may take. */
+  public ResultSpace computeResultSpace() {
+    return new ResultSpace(
+        config.reservedDiskBytes(),
+        getState().getNodes().computeMajorityFreeDiskBytes(),
+        Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT));
   }
 
   /** Returns whether the free disk space is below what is reserved. */

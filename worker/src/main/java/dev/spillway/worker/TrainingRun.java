@@ -2,6 +2,7 @@ package dev.spillway.worker;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.SyntheticInput;
+import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Connection;
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -42,7 +43,13 @@ final class TrainingRun implements Connection {
         deliver(
             watchdog,
             session,
-            new RouterMessage.RunTask(taskId, 0, TASK_TIMEOUT_MILLIS, false, ranges));
+            new RouterMessage.RunTask(
+                taskId,
+                0,
+                TASK_TIMEOUT_MILLIS,
+                false,
+                TaskLimits.MAX_ORDINARY_PARTIAL_BYTES,
+                ranges));
       }
     }
     deliver(watchdog, session, new RouterMessage.Heartbeat());

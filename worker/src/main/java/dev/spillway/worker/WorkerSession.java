@@ -3,6 +3,7 @@ package dev.spillway.worker;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
+import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.plan.TablePlan;
@@ -213,7 +214,11 @@ public final class WorkerSession implements ConnectionListener {
             ? new StageReporter(task.taskId(), this::send)
             : null);
     setEvaluation(running);
-    ByteBuffer partial = executor.tryExecute(ranges);
+    int maxPartialBytes =
+        message instanceof RunTask task
+            ? task.maxPartialBytes()
+            : TaskLimits.MAX_ORDINARY_PARTIAL_BYTES;
+    ByteBuffer partial = executor.tryExecute(ranges, TaskLimits.forPartialBytes(maxPartialBytes));
     setEvaluation(null);
     return partial;
   }

@@ -34,7 +34,7 @@ public final class ProtocolFuzzTest {
     List<byte[]> seeds =
         List.of(
             join(new RouterMessage.LoadPlan(1, 10, plan).encode()),
-            join(new RouterMessage.RunTask(1, 1, 100, false, ranges).encode()),
+            join(new RouterMessage.RunTask(1, 1, 100, false, 1 << 20, ranges).encode()),
             join(new WorkerMessage.Hello(7, ExecutorRole.RESIDENT).encode()),
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
             join(

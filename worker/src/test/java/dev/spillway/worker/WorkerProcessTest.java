@@ -556,7 +556,8 @@ class WorkerProcessTest {
     BatchRange range =
         new BatchRange(writer.finish(), 0, 0, 0, actions.length, 0, actions.length, null);
     worker.connection.send(
-        new RouterMessage.RunTask(taskId, 1, timeoutMillis, isIsolated, List.of(range)).encode());
+        new RouterMessage.RunTask(taskId, 1, timeoutMillis, isIsolated, 1 << 24, List.of(range))
+            .encode());
   }
 
   private static TablePlan compilePlan(String methodName) {

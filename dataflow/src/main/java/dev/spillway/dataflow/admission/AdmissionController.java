@@ -1,17 +1,15 @@
 package dev.spillway.dataflow.admission;
 
 import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
-import dev.spillway.engine.BatchSize;
-import dev.spillway.engine.StateSize;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.InputPlans;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Refusal;
@@ -26,7 +24,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only. */
@@ -42,21 +39,18 @@ public final class AdmissionController implements Admission {
   private final Clock clock;
   private final BiConsumer<Long, List<BatchDescriptor>> sealListener;
   private final AdmissionMetrics metrics;
-  private final BatchSizer sizer;
   private final WindowDelays delays;
   private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
   private final BacklogEstimate backlog = new BacklogEstimate();
-  private final Reservations reservations = new Reservations();
 
   /** The refusals that hold until the next sample, by table id. */
   private final Map<Integer, Refusal> sampledRefusals = new HashMap<>();
 
   private final Map<Integer, TimedRefusal> recentRefusals = new HashMap<>();
 
-  /** The latest sample, with the reservations of the batches admitted since. */
+  /** The latest sample. */
   private MemoryUsage memory = new MemoryUsage();
 
-  private long diskQuotaBytes;
   private volatile NodeReport report = NodeReport.IDLE;
 
   /** {@code sealListener} receives the calls of {@link #onSealed}. */
@@ -73,13 +67,7 @@ public final class AdmissionController implements Admission {
     this.clock = clock;
     this.sealListener = sealListener;
     metrics = new AdmissionMetrics(registry);
-    sizer =
-        new BatchSizer(limits, jobRunner, tableId -> InputPlans.listPlans(log.getState(), tableId));
     delays = new WindowDelays(limits.maxDelayMillis());
-  }
-
-  public Reservations getReservations() {
-    return reservations;
   }
 
   /** Returns the load that this node reports to the others. Any thread. */
@@ -90,10 +78,7 @@ public final class AdmissionController implements Admission {
   /** Takes a new sample of the load. {@code usage} is what the pipeline holds. */
   public void update(MemoryUsage usage) {
     SequencerState state = log.getState();
-    sizer.refreshPlans(state.getCatalog(), state.getTimeMillis());
     RouterStatus router = jobRunner.getStatus();
-    reservations.removeDecided(state.getNodes()::isDecided);
-    reservations.addMemoryUsage(usage);
     memory = usage;
     backlog.update(
         router.backlogMillisByTableId(),
@@ -102,14 +87,12 @@ public final class AdmissionController implements Admission {
     Map<Integer, Long> oldestEnds = findOldestWindowEnds();
     delays.update(
         oldestEnds, sumLaterInputMillis(oldestEnds), state.getTimeMillis(), log.isServing());
-    log.reserveResultBytes(usage.getTotal().getDiskBytes());
-    diskQuotaBytes = log.computeDiskQuotaBytes();
     waitingInput.update(state);
     List<Refusal> refusals = sampleRefusals();
     report =
         new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals)
             .withStalls(router.stalls());
-    metrics.memoryBytes.set((double) usage.getTotal().memoryBytes());
+    metrics.memoryBytes.set((double) usage.getTotalMemoryBytes());
     metrics.windowDelaySeconds.set(getOldestWindowDelayMillis() / 1e3);
     metrics.refusing.set(refusals.isEmpty() ? 0 : 1);
   }
@@ -126,6 +109,7 @@ public final class AdmissionController implements Admission {
     recentRefusals
         .values()
         .removeIf(recent -> nowMillis - recent.monotonicMillis > REFUSAL_REPORT_MILLIS);
+    long diskQuotaBytes = log.computeResultSpace().getQuotaBytes();
     List<Refusal> refusals = new ArrayList<>();
     for (TableDefinition table : log.getState().getCatalog().tables()) {
       TableLoad load = getLoad(table);
@@ -136,7 +120,7 @@ public final class AdmissionController implements Admission {
               .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));
       sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
       sampled
-          .or(() -> findQueueRefusal(load))
+          .or(() -> findBacklogRefusal(load))
           .or(() -> Optional.ofNullable(recentRefusals.get(table.id())).map(TimedRefusal::refusal))
           .ifPresent(refusals::add);
     }
@@ -144,20 +128,13 @@ public final class AdmissionController implements Admission {
   }
 
   private TableLoad getLoad(TableDefinition table) {
-    return new TableLoad(
-        log.getNodeId(),
-        table.id(),
-        table.name(),
-        log.getState().getCatalog().tables().size(),
-        memory);
+    return new TableLoad(log.getNodeId(), table.id(), table.name(), memory);
   }
 
-  /** Checks the limits that each admitted batch can reach. */
-  private Optional<Refusal> findQueueRefusal(TableLoad load) {
-    return limits
-        .findBacklogRefusal(
-            load, backlog.computeMillis(load.tableId()), delays.isRecovering(load.tableId()))
-        .or(() -> limits.findReservationRefusal(load));
+  /** Checks the one limit that each admitted batch can reach. */
+  private Optional<Refusal> findBacklogRefusal(TableLoad load) {
+    return limits.findBacklogRefusal(
+        load, backlog.computeMillis(load.tableId()), delays.isRecovering(load.tableId()));
   }
 
   /**
@@ -202,55 +179,13 @@ public final class AdmissionController implements Admission {
       return Decision.ADMITTED;
     }
     Optional<Refusal> refusal =
-        Optional.ofNullable(sampledRefusals.get(batch.tableId())).or(() -> findQueueRefusal(load));
+        Optional.ofNullable(sampledRefusals.get(batch.tableId()))
+            .or(() -> findBacklogRefusal(load));
     if (refusal.isPresent()) {
       return refuse(refusal.get());
     }
-    var cluster =
-        new BatchSizer.Cluster(
-            state.getCatalog(),
-            Math.max(1, state.getMembership().getPermanentCount()),
-            state.getKeyGroups().count(),
-            state.getTimeMillis(),
-            diskQuotaBytes);
-    CompletableFuture<BatchSize> measurement = sizer.computeSize(batch, cluster);
-    return measurement.isDone()
-        ? reserveMemory(chunkId, batch, load, measurement.resultNow())
-        : new Decision.Deferred(measurement);
-  }
-
-  private Decision reserveMemory(
-      long chunkId, ProducerBatch batch, TableLoad load, BatchSize batchSize) {
-    StateSize size = batchSize.getReservation();
-    Optional<String> oversizeReason =
-        limits.findOversizeReason(batchSize).or(() -> findDiskOversizeReason(size));
-    if (oversizeReason.isPresent()) {
-      return new Decision.Rejected(
-          AppendResult.reject(AppendResult.Status.TOO_LARGE, oversizeReason.get()));
-    }
-    Optional<Refusal> refusal =
-        limits
-            .findLargeBatchRefusal(load, size)
-            .or(() -> AdmissionLimits.findDiskRefusal(load, size, diskQuotaBytes));
-    if (refusal.isPresent()) {
-      return refuse(refusal.get());
-    }
-    reservations.reserve(chunkId, batch.tableId(), size);
-    memory.add(batch.tableId(), TableSize.forReservation(size));
     backlog.addBatch(chunkId, batch.tableId(), batch.getPlausibleRecordCount());
     return Decision.ADMITTED;
-  }
-
-  /** Returns why the results of a batch of {@code size} would not fit empty disks. */
-  private Optional<String> findDiskOversizeReason(StateSize size) {
-    long byteCount = TableSize.forReservation(size).getDiskBytes();
-    // A disk can have grown since its node reported the size.
-    if (byteCount <= diskQuotaBytes || byteCount <= log.computeMaxDiskQuotaBytes()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        "the results of the batch could need %d bytes, above the quota of %d on empty disks; send smaller batches or add disk space"
-            .formatted(byteCount, log.computeMaxDiskQuotaBytes()));
   }
 
   private Decision refuse(Refusal refusal) {
@@ -270,15 +205,5 @@ public final class AdmissionController implements Admission {
   @Override
   public void onSealed(long chunkId, List<BatchDescriptor> batches) {
     sealListener.accept(chunkId, batches);
-  }
-
-  @Override
-  public long getCatalogVersion() {
-    return log.getState().getCatalogVersion();
-  }
-
-  @Override
-  public boolean isOutdated(int tableId, long catalogVersion) {
-    return InputPlans.hasChanged(log.getState(), tableId, catalogVersion);
   }
 }

@@ -12,7 +12,9 @@ final class AdmissionMetrics {
   AdmissionMetrics(PrometheusRegistry registry) {
     memoryBytes =
         createGauge(
-            registry, "spillway_merge_memory_bytes", "Aggregate tables and queued contributions");
+            registry,
+            "spillway_merge_memory_bytes",
+            "Memory of aggregate tables and queued contributions");
     windowDelaySeconds =
         createGauge(
             registry,

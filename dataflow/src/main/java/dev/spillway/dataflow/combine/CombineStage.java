@@ -1,10 +1,9 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.admission.MemoryUsage;
-import dev.spillway.dataflow.admission.Reservations;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.TablePlan;
@@ -72,25 +71,13 @@ public final class CombineStage {
   /** The own jobs whose slice is open. */
   private final List<UnitJob> openJobs = new ArrayList<>();
 
-  /**
-   * The limits of the input that may wait until it fills a task.
-   *
-   * @param maxKeyCount the keys that one table may hold for an open window
-   * @param maxMemoryBytes the memory of this node's tables
-   */
-  public record Limits(long maxKeyCount, long maxMemoryBytes) {}
-
-  public CombineStage(
-      NodeContext context,
-      JobRunner runner,
-      Outbox outbox,
-      Reservations reservations,
-      Limits limits) {
+  /** {@code maxKeyCount} is the limit of the keys that one table may hold for an open window. */
+  public CombineStage(NodeContext context, JobRunner runner, Outbox outbox, long maxKeyCount) {
     this.context = context;
     Speculator speculator = new Speculator(runner, context.metrics());
     dependencies =
         new UnitJob.Dependencies(
-            context, runner, outbox, reservations, speculator, limits, new HashMap<>());
+            context, runner, outbox, speculator, maxKeyCount, new HashMap<>(), this::divideJob);
     scans = new ScanPlanner(context.clock());
   }
 
@@ -234,6 +221,7 @@ public final class CombineStage {
   public void runMaintenance() {
     dependencies.speculator().cancelDecided(context.getState().getNodes()::isDecided);
     jobs.removeIf(UnitJob::isFinished);
+    scans.removeCompleteSlices();
     dependencies
         .lastPartialMillisByTableId()
         .values()
@@ -241,7 +229,6 @@ public final class CombineStage {
     long nowMillis = context.getMonotonicMillis();
     lastLateMillisByOutputId.values().removeIf(millis -> nowMillis - millis > CATCH_UP_MILLIS);
     for (UnitJob job : jobs) {
-      job.retrySpill();
       if (job.getPart().isWhole() && isLate(job)) {
         job.getScan().outputIds().forEach(id -> lastLateMillisByOutputId.put(id, nowMillis));
       }
@@ -289,10 +276,23 @@ public final class CombineStage {
     if (!parts.removeIf(part -> part.expensiveViewIds().equals(scan.expensiveViewIds()))) {
       cancel(job);
     }
+    takeOverOutputs(job, parts);
+  }
+
+  /** Opens a job for each of {@code parts} that has an output of {@code job}. */
+  private void takeOverOutputs(UnitJob job, List<ScanPlanner.Scan> parts) {
     for (ScanPlanner.Scan part : parts) {
       if (job.releaseOutputs(part.outputIds())) {
-        openJob(slice, job.getUnit(), job.getPart(), part);
+        openJob(job.getSlice(), job.getUnit(), job.getPart(), part);
       }
+    }
+  }
+
+  /** Replaces a job by scans of fewer views, because one record's groups are too large for it. */
+  private void divideJob(UnitJob job) {
+    if (scans.tryDivide(job.getSlice(), job.getScan())) {
+      cancel(job);
+      takeOverOutputs(job, scans.listScans(job.getSlice()));
     }
   }
 
@@ -301,8 +301,9 @@ public final class CombineStage {
     jobs.forEach(UnitJob::cancel);
   }
 
+  /** Adds the keys of the open slices. Their memory is in the pool. */
   public void addMemoryUsage(MemoryUsage usage) {
-    jobs.forEach(job -> usage.add(job.getSlice().tableId(), job.getTableSize()));
+    openJobs.forEach(job -> usage.addKeyCount(job.getSlice().tableId(), job.getKeyCount()));
   }
 
   private boolean isLate(UnitJob job) {

@@ -30,6 +30,9 @@ final class ScanPlanner {
   private final Clock clock;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
 
+  /** The slices with a record whose groups are too large for one scan of all views. */
+  private final Map<Slice, Integer> maxViewCountBySlice = new HashMap<>();
+
   /**
    * One pass over the input.
    *
@@ -44,6 +47,24 @@ final class ScanPlanner {
 
   void separate(int tableId) {
     separationEndByTableId.put(tableId, clock.getMonotonicMillis() + SEPARATION_MILLIS);
+  }
+
+  /**
+   * Makes the scans of {@code slice} smaller than {@code scan}. Returns false if that is
+   * impossible, because it has one view or the views' dead letters need one scan.
+   */
+  boolean tryDivide(Slice slice, Scan scan) {
+    int viewCount = scan.plan.views().size();
+    if (viewCount <= 1 || isJoint(slice)) {
+      return false;
+    }
+    // With powers of two, each new scan lies within an earlier one.
+    maxViewCountBySlice.merge(slice, Integer.highestOneBit(viewCount - 1), Math::min);
+    return true;
+  }
+
+  void removeCompleteSlices() {
+    maxViewCountBySlice.keySet().removeIf(slice -> slice.listPendingOutputIds().isEmpty());
   }
 
   boolean isSeparated(int tableId) {
@@ -74,10 +95,21 @@ final class ScanPlanner {
       }
     }
     List<Scan> scans = new ArrayList<>();
-    viewsByScanKey.values().forEach(views -> scans.add(createScan(slice, views, false)));
-    scans.add(createScan(slice, sharedViews, true));
+    viewsByScanKey.values().forEach(views -> addScans(slice, views, false, scans));
+    addScans(slice, sharedViews, true, scans);
     scans.removeIf(scan -> Collections.disjoint(scan.outputIds, pendingIds));
     return scans;
+  }
+
+  /** Adds at least one scan. The first has the table's dead letters, if any does. */
+  private void addScans(
+      Slice slice, List<ViewDefinition> views, boolean hasTableDeadLetters, List<Scan> scans) {
+    int maxViewCount = maxViewCountBySlice.getOrDefault(slice, Math.max(1, views.size()));
+    for (int start = 0; start == 0 || start < views.size(); start += maxViewCount) {
+      List<ViewDefinition> part =
+          views.subList(start, Math.min(views.size(), start + maxViewCount));
+      scans.add(createScan(slice, part, hasTableDeadLetters && start == 0));
+    }
   }
 
   private static boolean isJoint(Slice slice) {

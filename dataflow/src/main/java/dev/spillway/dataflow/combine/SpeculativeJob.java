@@ -16,14 +16,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates one table's batches of one chunk before the chunk commits. Their offsets and arrival
  * time are not known yet, so the job fails on whatever would record them: a dead letter, or the
- * loss of an executor, which could lead to a poison mark.
+ * loss of an executor, which could lead to a poison mark. It fails on large partials too, because
+ * it holds them outside the memory pool.
  */
 final class SpeculativeJob implements JobListener {
+  private static final int MAX_PARTIAL_BYTES = 4 << 20;
+
   private final TablePlan plan;
   private final long recordCount;
   private final Job job;
   private final List<ByteBuffer> partials = new ArrayList<>();
   private @Nullable Consumer<Optional<List<ByteBuffer>>> callback;
+  private long partialBytes;
   private boolean isFinished;
   private boolean isFailed;
 
@@ -52,7 +56,8 @@ final class SpeculativeJob implements JobListener {
 
   @Override
   public void onPartial(ByteBuffer partial) {
-    if (Partials.hasDeadLetters(partial)) {
+    partialBytes += partial.remaining();
+    if (partialBytes > MAX_PARTIAL_BYTES || Partials.hasDeadLetters(partial)) {
       fail();
     } else {
       partials.add(partial);

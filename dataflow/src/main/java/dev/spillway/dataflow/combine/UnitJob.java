@@ -1,8 +1,5 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.admission.JobReservation;
-import dev.spillway.dataflow.admission.Reservations;
-import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
@@ -20,7 +17,6 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.RecordCounts;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.Partials;
-import dev.spillway.engine.StateSize;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.stage.StageInput;
@@ -38,6 +34,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
@@ -46,7 +44,7 @@ import java.util.stream.IntStream;
  */
 final class UnitJob implements JobListener {
   private static final int FLUSHES_PER_KEY_LIMIT = 4;
-  private static final int FLUSHES_PER_MEMORY_LIMIT = 16;
+  private static final long SPLIT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Dependencies dependencies;
   private final NodeContext context;
@@ -74,18 +72,12 @@ final class UnitJob implements JobListener {
    */
   private final long flushRecordCount;
 
-  /** Input that waits for a full task must not hold so much of the memory limit that it refuses. */
-  private final long flushReservedBytes;
-
-  private final JobReservation reservation = new JobReservation();
-
   /** They compute chunks of this unit. {@link #job} stays open to take over if one fails. */
   private final List<SpeculativeJob> speculations = new ArrayList<>();
 
   private boolean hasPartials;
   private boolean hasDeadLetters;
   private long unflushedRecordCount;
-  private long unflushedReservedBytes;
   private DelayTrace trace;
   private int nextChunkIndex;
   private int lostExecutorCount;
@@ -107,10 +99,10 @@ final class UnitJob implements JobListener {
       NodeContext context,
       JobRunner runner,
       Outbox outbox,
-      Reservations reservations,
       Speculator speculator,
-      CombineStage.Limits limits,
-      Map<Integer, Long> lastPartialMillisByTableId) {}
+      long maxKeyCount,
+      Map<Integer, Long> lastPartialMillisByTableId,
+      Consumer<UnitJob> oversizeListener) {}
 
   UnitJob(
       Dependencies dependencies,
@@ -134,14 +126,12 @@ final class UnitJob implements JobListener {
         new UnitTable(
             context,
             scan.plan(),
+            slice.hasJointDeadLetters(),
             viewId -> keyGroupsByStateId.getOrDefault(new OutputId.Rows(viewId), KeyGroups.SINGLE),
             this::isFileNeeded);
     flushRecordCount =
-        dependencies.limits.maxKeyCount()
-            / FLUSHES_PER_KEY_LIMIT
-            / Math.max(1, scan.plan().views().size());
-    flushReservedBytes = dependencies.limits.maxMemoryBytes() / FLUSHES_PER_MEMORY_LIMIT;
-    tableWork = context.computeQueue().createSequence(context.threads().combine(), table::getSize);
+        dependencies.maxKeyCount / FLUSHES_PER_KEY_LIMIT / Math.max(1, scan.plan().views().size());
+    tableWork = table.getWork();
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
     trace = DelayTrace.startAt(deadlineMillis);
@@ -158,16 +148,12 @@ final class UnitJob implements JobListener {
     while (nextChunkIndex < chunks.size()) {
       InputChunk chunk = chunks.get(nextChunkIndex);
       if (part.containsChunk(nextChunkIndex++)) {
-        StateSize reserved = dependencies.reservations.take(chunk.chunkId(), slice.tableId());
-        reservation.addChunk(chunk.recordCount(), reserved);
         unflushedRecordCount += chunk.recordCount();
-        unflushedReservedBytes += reserved.totalBytes();
         addChunk(chunk);
       }
     }
-    if (unflushedRecordCount > flushRecordCount || unflushedReservedBytes > flushReservedBytes) {
+    if (unflushedRecordCount > flushRecordCount) {
       unflushedRecordCount = 0;
-      unflushedReservedBytes = 0;
       job.flush();
     }
   }
@@ -185,17 +171,11 @@ final class UnitJob implements JobListener {
     }
   }
 
-  /** Repeats a write to the temporary file that has failed. */
-  void retrySpill() {
-    if (table.isBlocked()) {
-      tableWork.execute(table::spillIfNeeded);
-    }
-  }
-
   void cancel() {
     isCancelled = true;
     speculations.forEach(SpeculativeJob::cancel);
     job.cancel();
+    table.close();
   }
 
   /** Returns whether its slice now has another definition of one of its views. */
@@ -256,10 +236,8 @@ final class UnitJob implements JobListener {
     return slice;
   }
 
-  /** Counts the table twice, because the split encodes a copy of it. */
-  TableSize getTableSize() {
-    TableSize size = isClosed ? table.getSize().toClosed() : table.getSize();
-    return size.combine(TableSize.forBuffers(size.memoryBytes())).combine(reservation.getSize());
+  long getKeyCount() {
+    return table.getKeyCount();
   }
 
   @Override
@@ -267,13 +245,12 @@ final class UnitJob implements JobListener {
     hasPartials = true;
     dependencies.lastPartialMillisByTableId.put(slice.tableId(), context.getMonotonicMillis());
     hasDeadLetters |= Partials.hasDeadLetters(partial);
-    reservation.releaseRecords(Partials.readRecordCount(partial));
     tableWork.submitRows(partial, isClosed && endsWindow, table::addPartial);
   }
 
   @Override
   public boolean canAcceptPartials() {
-    return context.computeQueue().canStartTasks() && !table.isBlocked();
+    return context.computeQueue().canStartTasks() && table.canGrow();
   }
 
   @Override
@@ -282,15 +259,31 @@ final class UnitJob implements JobListener {
   }
 
   @Override
+  public void onOversizedRecord() {
+    dependencies.oversizeListener.accept(this);
+  }
+
+  @Override
   public void onCovered() {
     endStep(Step.LAST_TASKS, context.getNodeId());
     List<Split> splits = listStages().stream().map(this::planSplit).toList();
     long recordCount = part.getRecordCount(unit);
     context.metrics().recomputedRecords.inc(part.isWhole() ? 0 : recordCount);
+    submitSplit(splits, recordCount);
+  }
+
+  /** A table whose copy fits neither the memory nor the disk waits. */
+  private void submitSplit(List<Split> splits, long recordCount) {
     tableWork.submit(
         endsWindow ? ComputeQueue.MAX_INLINE_TABLE_BYTES : 0,
-        () -> split(splits, recordCount),
-        this::send);
+        () -> table.tryTakeCombiner().map(combiner -> split(combiner, splits, recordCount)),
+        outputs ->
+            outputs.ifPresentOrElse(
+                this::send,
+                () ->
+                    context
+                        .mainLoop()
+                        .schedule(SPLIT_RETRY_NANOS, () -> submitSplit(splits, recordCount))));
   }
 
   private void addChunk(InputChunk chunk) {
@@ -346,12 +339,9 @@ final class UnitJob implements JobListener {
     return new Split(stage.getDefinition().getStateId(), stage.getKeyGroups(), targets);
   }
 
-  private Map<MergeTarget, Output> split(List<Split> splits, long expectedCount) {
-    Combiner combiner = table.takeCombiner();
+  private Map<MergeTarget, Output> split(
+      Combiner combiner, List<Split> splits, long expectedCount) {
     RecordCounts.check(part, combiner.getRecordCount(), expectedCount);
-    if (slice.hasJointDeadLetters()) {
-      combiner.moveDeadLettersToTable();
-    }
     Map<MergeTarget, Output> outputsByTarget = new LinkedHashMap<>();
     for (Split split : splits) {
       int stateId = split.stateId.encode();
@@ -362,7 +352,6 @@ final class UnitJob implements JobListener {
             new Output(rowsByGroup[group], table.findSpilledRows(stateId, group)));
       }
     }
-    table.clearSize();
     return outputsByTarget;
   }
 
@@ -377,6 +366,7 @@ final class UnitJob implements JobListener {
               new Contribution(id, slice.endMillis(), trace, output.spilledRows, output.rows));
           output.spilledRows.ifPresent(_ -> spilledTargets.add(target));
         });
+    table.close();
     dependencies.outbox.add(contributions);
   }
 

@@ -2,7 +2,7 @@ package dev.spillway.dataflow.exchange;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.dataflow.runtime.SpillFile;
+import dev.spillway.dataflow.memory.SpillFile;
 
 /** Names one block of {@link SpilledRows}, and the merge that reads it. */
 public record BlockId(MergeTarget target, int incarnation, int fileId, SpillFile.Block block) {

@@ -1,8 +1,7 @@
 package dev.spillway.dataflow.exchange;
 
-import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.dataflow.runtime.SpillFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -35,13 +34,14 @@ public final class BlockServer {
       return;
     }
     context
+        .memory()
         .spillArea()
         .findFile(id.fileId())
         .ifPresentOrElse(
             file ->
                 context
                     .computeQueue()
-                    .createSequence(file.getThread(), () -> TableSize.EMPTY)
+                    .createSequence(file.getThread(), () -> 0)
                     .submit(0, () -> readBlock(file, id), rows -> finishRead(read, rows)),
             () -> finishRead(read, ByteBuffer.allocate(0)));
   }

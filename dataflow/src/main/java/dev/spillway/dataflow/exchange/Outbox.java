@@ -1,7 +1,6 @@
 package dev.spillway.dataflow.exchange;
 
-import dev.spillway.dataflow.admission.MemoryUsage;
-import dev.spillway.dataflow.admission.TableSize;
+import dev.spillway.dataflow.memory.MemoryPool;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.Member;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,12 +43,19 @@ public final class Outbox {
     /** The nodes that have asked for a contribution that is not computed yet. */
     final Map<Source, Set<Integer>> waitingNodeIds = new HashMap<>();
 
+    final MemoryPool.Account account;
     Member owner;
     long byteCount;
 
-    TargetEntries(PendingStage stage, Member owner) {
+    TargetEntries(PendingStage stage, Member owner, MemoryPool pool) {
       this.stage = stage;
       this.owner = owner;
+      account = pool.openAccount(stage.getInterval().getWindow().tableId());
+    }
+
+    void setByteCount(long newByteCount) {
+      byteCount = newByteCount;
+      account.setMemoryBytes(byteCount);
     }
   }
 
@@ -96,7 +101,7 @@ public final class Outbox {
       }
       Entry entry = new Entry(contribution);
       target.entries.put(source, entry);
-      target.byteCount += entry.getByteCount();
+      target.setByteCount(target.byteCount + entry.getByteCount());
       Set<Integer> nodeIds =
           Objects.requireNonNullElseGet(target.waitingNodeIds.remove(source), TreeSet::new);
       boolean isOwnedByOrigin =
@@ -119,6 +124,18 @@ public final class Outbox {
     if (!backups.isEmpty() && standbyId != context.getNodeId()) {
       exchange.pushBackups(standbyId, context.getMembership().getEpoch(), backups);
     }
+  }
+
+  /** As {@link #add}, for what the previous node contributes. A full pool drops it instead. */
+  public void addBackups(List<Contribution> contributions) {
+    long byteCount = Contribution.sumRowBytes(contributions);
+    add(contributions.stream().filter(backup -> hasSpace(backup, byteCount)).toList());
+  }
+
+  private boolean hasSpace(Contribution backup, long byteCount) {
+    PendingStage stage = getAssignment().findPendingStage(backup.id().target());
+    return stage != null
+        && context.memory().pool().hasSpace(stage.getInterval().getWindow().tableId(), byteCount);
   }
 
   public boolean contains(ContributionId id) {
@@ -171,7 +188,14 @@ public final class Outbox {
   }
 
   public void removeCommitted() {
-    entriesByTarget.keySet().removeIf(Predicate.not(getAssignment()::isPending));
+    Assignment assignment = getAssignment();
+    for (var iterator = entriesByTarget.entrySet().iterator(); iterator.hasNext(); ) {
+      var entry = iterator.next();
+      if (!assignment.isPending(entry.getKey())) {
+        entry.getValue().account.close();
+        iterator.remove();
+      }
+    }
   }
 
   /** Removes the contributions that have rows in the file {@code fileId}. */
@@ -187,14 +211,7 @@ public final class Outbox {
                       .spilledRows()
                       .filter(rows -> rows.fileId() == fileId)
                       .isPresent());
-      target.byteCount = target.entries.values().stream().mapToLong(Entry::getByteCount).sum();
-    }
-  }
-
-  public void addMemoryUsage(MemoryUsage usage) {
-    for (TargetEntries target : entriesByTarget.values()) {
-      usage.add(
-          target.stage.getInterval().getWindow().tableId(), TableSize.forBuffers(target.byteCount));
+      target.setByteCount(target.entries.values().stream().mapToLong(Entry::getByteCount).sum());
     }
   }
 
@@ -213,7 +230,10 @@ public final class Outbox {
     return stage == null
         ? null
         : entriesByTarget.computeIfAbsent(
-            target, _ -> new TargetEntries(stage, assignment.getOwner(stage, target.group())));
+            target,
+            _ ->
+                new TargetEntries(
+                    stage, assignment.getOwner(stage, target.group()), context.memory().pool()));
   }
 
   private Assignment getAssignment() {

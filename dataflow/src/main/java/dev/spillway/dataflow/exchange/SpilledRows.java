@@ -2,7 +2,7 @@ package dev.spillway.dataflow.exchange;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.dataflow.runtime.SpillFile;
+import dev.spillway.dataflow.memory.SpillFile;
 import java.util.List;
 
 /** The further rows of a contribution, in a temporary file of {@code incarnation}. */

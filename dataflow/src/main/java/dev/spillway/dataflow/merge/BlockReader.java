@@ -5,8 +5,8 @@ import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.SpilledRows;
+import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.dataflow.runtime.SpillFile;
 import dev.spillway.log.state.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -28,6 +28,12 @@ final class BlockReader {
 
   /** Null until the first unread block is requested. */
   private @Nullable Backoff backoff;
+
+  /** Whether the first unread block waits for memory or is requested. */
+  private boolean isReading;
+
+  /** Frees the memory of that block once it is merged. */
+  private Runnable onAdded = () -> {};
 
   private int retryCount;
   private boolean hasFailed;
@@ -67,20 +73,26 @@ final class BlockReader {
     long nowMillis = context.getMonotonicMillis();
     if (holder.isEmpty() || retryCount > MAX_RETRY_COUNT) {
       hasFailed = true;
-    } else if (backoff == null) {
-      if (context.computeQueue().canStartTasks() && table.canAcceptBlock()) {
-        backoff = new Backoff(nowMillis, FIRST_RETRY_MILLIS);
-        exchange.requestBlock(holder.get().nodeId(), id);
+    } else if (!isReading) {
+      if (table.canStartRead()) {
+        isReading = true;
+        table.startRead(id.block().length(), done -> requestBlock(holder.get(), id, done));
       }
-    } else if (backoff.tryRetry(nowMillis)) {
+    } else if (backoff != null && backoff.tryRetry(nowMillis)) {
       retryCount++;
       exchange.requestBlock(holder.get().nodeId(), id);
     }
   }
 
+  private void requestBlock(Member holder, BlockId id, Runnable done) {
+    onAdded = done;
+    backoff = new Backoff(context.getMonotonicMillis(), FIRST_RETRY_MILLIS);
+    exchange.requestBlock(holder.nodeId(), id);
+  }
+
   /** {@code rows} is empty if the holder has lost the block. */
   void receiveBlock(BlockId id, ByteBuffer rows) {
-    if (!id.equals(unreadIds.peekFirst())) {
+    if (backoff == null || !id.equals(unreadIds.peekFirst())) {
       return;
     }
     if (!rows.hasRemaining()) {
@@ -90,6 +102,8 @@ final class BlockReader {
     unreadIds.removeFirst();
     backoff = null;
     retryCount = 0;
+    isReading = false;
     table.add(rows, false);
+    onAdded.run();
   }
 }

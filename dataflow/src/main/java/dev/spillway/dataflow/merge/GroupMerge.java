@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
@@ -8,6 +7,7 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.WindowMerger;
@@ -52,8 +52,11 @@ final class GroupMerge {
   private boolean isFinished;
   private boolean isSuspended;
 
-  /** The size of the largest table that was discarded. It counts until the merge is finished. */
-  private TableSize discardedSize = TableSize.EMPTY;
+  /**
+   * The pinned memory of the largest table that was discarded. It counts until the merge is
+   * finished.
+   */
+  private long discardedBytes;
 
   record Dependencies(
       NodeContext context,
@@ -75,7 +78,7 @@ final class GroupMerge {
     private MergeInput openInput(StageInput definition) {
       return switch (definition) {
         case StageInput.Units() -> new UnitInput(stage, target.group());
-        case StageInput.Panes() -> new PaneReader(context, interval, target.group(), this);
+        case StageInput.Panes() -> new PaneReader(context, interval, target.group(), table, this);
         case StageInput.Upstream(int index) ->
             new UpstreamInput(context, interval.getStages().get(index));
       };
@@ -153,10 +156,6 @@ final class GroupMerge {
     }
   }
 
-  void retrySpill() {
-    table.retrySpill();
-  }
-
   /** Merges {@code contribution} unless it overlaps an earlier one. */
   void add(int senderId, Contribution contribution) {
     Source source = contribution.id().source();
@@ -229,12 +228,15 @@ final class GroupMerge {
     input.requests.poll(input.ledger.getGaps(), sender);
   }
 
-  /** Discards the table, unless it is complete, and ignores contributions until {@link #resume}. */
+  /**
+   * Discards the table, unless it is complete or on the disk, and ignores contributions until
+   * {@link #resume}.
+   */
   void suspend() {
-    if (!isSuspended && !isFinished) {
+    if (!isSuspended && !isFinished && !table.isSpilled()) {
       isSuspended = true;
       context.metrics().suspendedMerges.inc();
-      discardedSize = getTableSize();
+      discardedBytes = getPinnedBytes();
       discardInput();
     }
   }
@@ -275,6 +277,10 @@ final class GroupMerge {
     return stage.getDefinition().isOnCriticalPath() && !isHedge;
   }
 
+  int getTableId() {
+    return interval.getWindow().tableId();
+  }
+
   MergeTarget getTarget() {
     return target;
   }
@@ -291,12 +297,23 @@ final class GroupMerge {
     return trace;
   }
 
-  TableSize getTableSize() {
-    TableSize size = table.getSize().combine(TableSize.forBuffers(input.ledger.getStagedBytes()));
-    if (!isFinished && discardedSize.memoryBytes() > size.memoryBytes()) {
-      size = discardedSize;
-    }
-    return isClosed ? size.toClosed() : size;
+  /** Returns the memory that this merge needs, and that the pool cannot reclaim. */
+  long getPinnedBytes() {
+    long byteCount = table.getPinnedBytes() + input.ledger.getStagedBytes();
+    return isFinished ? byteCount : Math.max(byteCount, discardedBytes);
+  }
+
+  /** Adds the keys and the waiting rows. The table's memory is in the pool. */
+  void addMemoryUsage(MemoryUsage usage) {
+    long rowBytes = table.getIsolatedRowBytes() + input.ledger.getStagedBytes();
+    usage.addMemory(getTableId(), rowBytes, rowBytes, false);
+    // Refusing input cannot stop a closed window from growing.
+    usage.addKeyCount(getTableId(), isClosed ? 0 : table.getKeyCount());
+  }
+
+  /** Returns whether the merge must run again, because its forwarded output is lost. */
+  boolean hasLostOutput() {
+    return table.hasLostOutput();
   }
 
   private void finishIfCovered() {
@@ -317,8 +334,7 @@ final class GroupMerge {
                 .getWindows()
                 .getPartitionCounts()
                 .getOrDefault(interval.outputId().definitionId(), 1);
-        dependencies.resultSender.send(
-            table.finish(committing, partitionCount, this::endMergeStep));
+        table.finish(committing, partitionCount, dependencies.resultSender, this::endMergeStep);
       }
       case Stage.Forwarding forwarding -> table.forward(forwarding, this::sendOutputs);
     }
@@ -344,14 +360,15 @@ final class GroupMerge {
             : trace.append(DelayTrace.Step.MERGE, context.getNodeId(), context.getTimeMillis());
   }
 
-  private void sendOutputs(List<ByteBuffer> rowsByConsumerGroup) {
+  private void sendOutputs(List<MergeTable.Output> outputsByConsumerGroup) {
     endMergeStep();
     List<Contribution> contributions = new ArrayList<>();
-    for (ByteBuffer rows : rowsByConsumerGroup) {
+    for (MergeTable.Output output : outputsByConsumerGroup) {
       MergeTarget consumer = target.withStage(stage.getConsumer().getIndex(), contributions.size());
       ContributionId id =
           new ContributionId(consumer, new Source.StageOutput(target.stageIndex(), target.group()));
-      contributions.add(new Contribution(id, interval.endMillis(), trace, rows));
+      contributions.add(
+          new Contribution(id, interval.endMillis(), trace, output.spilledRows(), output.rows()));
     }
     dependencies.outbox.add(contributions);
   }

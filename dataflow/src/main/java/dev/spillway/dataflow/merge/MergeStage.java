@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.admission.MemoryUsage;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
@@ -8,6 +7,7 @@ import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.OutputId;
@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** Runs a {@link GroupMerge} for each target that this node owns, or repeats for a late owner. */
 public final class MergeStage {
@@ -150,29 +149,34 @@ public final class MergeStage {
   }
 
   /**
-   * Runs the first merges up to {@code maxBytes}, and suspends the others. After a failure, a node
-   * can own far more key groups than its input was admitted for.
+   * Keeps the memory that the pool cannot reclaim within {@code maxBytes}: very many small tables,
+   * or tables that the disk has no space for. An input table above its share runs only its first
+   * merges, and the others are suspended.
    */
   public void limitMemory(long maxBytes) {
-    Predicate<OutputId> isDropped =
-        id -> context.getState().getWindows().findNextWindowStart(id).isEmpty();
-    history.removeOutputs(isDropped);
-    context.threads().expensive().removeThreads(isDropped);
-    merges.values().forEach(GroupMerge::retrySpill);
-    MemoryUsage usage = new MemoryUsage();
-    addMemoryUsage(usage);
-    isOverMemoryLimit = usage.getTotal().memoryBytes() > maxBytes;
+    history.removeOutputs(this::isDropped);
+    context.threads().expensive().removeThreads(this::isDropped);
+    Map<Integer, Long> bytesByTableId = new HashMap<>();
+    merges
+        .values()
+        .forEach(
+            merge -> bytesByTableId.merge(merge.getTableId(), merge.getPinnedBytes(), Long::sum));
+    long totalBytes = bytesByTableId.values().stream().mapToLong(Long::longValue).sum();
+    isOverMemoryLimit = totalBytes > maxBytes;
     if (!isOverMemoryLimit) {
       merges.values().forEach(GroupMerge::resume);
     } else {
-      long byteCount = 0;
+      long shareBytes = maxBytes / bytesByTableId.size();
+      Map<Integer, Long> freeBytesByTableId = new HashMap<>(bytesByTableId);
+      freeBytesByTableId.replaceAll(
+          (_, ownBytes) -> Math.max(shareBytes, maxBytes - (totalBytes - ownBytes)));
       for (GroupMerge merge : merges.values().stream().sorted(COMPLETION_ORDER).toList()) {
-        if (byteCount <= maxBytes) {
+        if (freeBytesByTableId.getOrDefault(merge.getTableId(), 0L) >= 0) {
           merge.resume();
         } else {
           merge.suspend();
         }
-        byteCount += merge.getTableSize().memoryBytes();
+        freeBytesByTableId.merge(merge.getTableId(), -merge.getPinnedBytes(), Long::sum);
       }
     }
     if (merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
@@ -186,11 +190,13 @@ public final class MergeStage {
   }
 
   public void addMemoryUsage(MemoryUsage usage) {
-    usage.addSharedBytes(dependencies.resultSender().getPendingBytes());
-    merges
-        .values()
-        .forEach(
-            merge -> usage.add(merge.getInterval().getWindow().tableId(), merge.getTableSize()));
+    dependencies.resultSender().addUsage(usage);
+    merges.values().forEach(merge -> merge.addMemoryUsage(usage));
+  }
+
+  /** Continues the results that have waited for disk space. */
+  public void resumeResults() {
+    dependencies.resultSender().updateQuota(this::isDropped);
   }
 
   /** Drops the merges whose result has committed, and the unfinished ones that have moved away. */
@@ -201,6 +207,7 @@ public final class MergeStage {
       MergeTarget target = merge.getTarget();
       boolean isPending = merge.getStage().equals(assignment.findPendingStage(target));
       if (!isPending
+          || merge.hasLostOutput()
           || (isNewMembership
               && !merge.isFinished()
               && !merge.isHedge()
@@ -317,6 +324,10 @@ public final class MergeStage {
 
   private boolean isOwner(PendingStage stage, MergeTarget target) {
     return getAssignment().getOwner(stage, target.group()).incarnation() == context.incarnation();
+  }
+
+  private boolean isDropped(OutputId outputId) {
+    return context.getState().getWindows().findNextWindowStart(outputId).isEmpty();
   }
 
   private Assignment getAssignment() {

@@ -1,14 +1,16 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.codec.FormatException;
-import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.exchange.SpilledRows;
+import dev.spillway.dataflow.memory.MemoryBudget;
+import dev.spillway.dataflow.memory.MemoryPool;
+import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.RecordCounts;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
-import dev.spillway.engine.StateSize;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
@@ -16,15 +18,21 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.stage.Stage;
-import dev.spillway.engine.stage.StageInput;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +44,7 @@ final class MergeTable {
   /** Encoding a row costs about ten times as much as ranking it. */
   private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
 
+  private final NodeContext context;
   private final MergeTarget target;
   private final PendingStage stage;
   private final Stage definition;
@@ -46,7 +55,18 @@ final class MergeTable {
 
   private final ComputeQueue.Sequence work;
   private final MergeSpill spill;
-  private boolean isClosed;
+  private final MemoryPool.Account account;
+
+  /** The memory of the blocks and pane chunks that are requested and not merged yet. */
+  private final Set<MemoryBudget.Reservation> reads = new LinkedHashSet<>();
+
+  /** Whether a group can be above {@link MergeSpill#MAX_SMALL_GROUP_BYTES}. */
+  private boolean mayHaveLargeGroup;
+
+  /** The forwarded rows of a spilled table, by consumer group. They are in {@link #outputFile}. */
+  private List<List<SpillFile.Block>> outputBlocks = List.of();
+
+  private volatile @Nullable SpillFile outputFile;
 
   /** Used by {@link #work} only. It exists from the first contribution until the result. */
   private @Nullable WindowMerger merger;
@@ -54,9 +74,13 @@ final class MergeTable {
   /** Used by {@link #work} only. It holds the table from the first chunk until the last. */
   private @Nullable ResultEncoder resultEncoder;
 
-  private volatile TableSize size = TableSize.EMPTY;
+  private volatile long keyCount;
+
+  /** One contribution of a {@link Stage.Forwarding} stage. */
+  record Output(ByteBuffer rows, Optional<SpilledRows> spilledRows) {}
 
   MergeTable(NodeContext context, Scheduler thread, MergeTarget target, PendingStage stage) {
+    this.context = context;
     this.target = target;
     this.stage = stage;
     definition = stage.getDefinition();
@@ -64,9 +88,10 @@ final class MergeTable {
     ComputeQueue queue = context.computeQueue();
     work =
         isExpensive(definition)
-            ? queue.createIsolatedSequence(thread, () -> size, isolatedRowBytes)
-            : queue.createSequence(thread, () -> size);
-    spill = new MergeSpill(context.spillArea(), thread, () -> !isClosed && !queue.isClosed());
+            ? queue.createIsolatedSequence(thread, this::getInlineBytes, isolatedRowBytes)
+            : queue.createSequence(thread, this::getInlineBytes);
+    spill = new MergeSpill(context, interval.getWindow().tableId(), thread, work, () -> merger);
+    account = spill.getAccount();
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
@@ -74,33 +99,66 @@ final class MergeTable {
     return ExpensiveCalls.streamCalls(stage.listFinalExpressions()).findAny().isPresent();
   }
 
-  /** Includes the spilled groups, so that admission refuses input as if they were in memory. */
-  TableSize getSize() {
-    return size.combine(TableSize.forBuffers(isolatedRowBytes.get()));
+  /** Returns the memory of the table and its waiting rows that the pool cannot reclaim. */
+  long getPinnedBytes() {
+    return account.getPinnedBytes() + getIsolatedRowBytes();
+  }
+
+  long getIsolatedRowBytes() {
+    return isolatedRowBytes.get();
+  }
+
+  /** Returns a lower bound of the keys, which is exact unless the table has spilled. */
+  long getKeyCount() {
+    return Math.max(keyCount, spill.getMaxRunKeyCount());
+  }
+
+  /** Returns whether the table is on the disk, so that discarding it would free no memory. */
+  boolean isSpilled() {
+    return spill.hasRuns() && !account.hasFailedSpill();
   }
 
   /** Returns whether the table must not grow, because its groups cannot move to the disk. */
   boolean isBlocked() {
-    return spill.isBlocked();
+    return account.isBlocked();
   }
 
-  /** The compute queue does not bound the rows of an expensive view, so they go one at a time. */
-  boolean canAcceptBlock() {
-    return !isBlocked() && isolatedRowBytes.get() == 0;
+  /** Returns whether the blocks of the forwarded output have proved unreadable. */
+  boolean hasLostOutput() {
+    SpillFile file = outputFile;
+    return file != null && file.isDeleted();
   }
 
-  void retrySpill() {
-    if (isBlocked()) {
-      work.execute(() -> spillIfNeeded(0));
-    }
+  /** Returns whether {@link #startRead} may be called now. */
+  boolean canStartRead() {
+    return context.computeQueue().canStartTasks() && !isBlocked();
   }
 
-  /** Deletes the temporary file after the submitted work. */
+  /**
+   * Runs {@code read} once the node has memory for its {@code byteCount}, possibly inside the call.
+   * It gets a callback for the main loop, to be run after its rows are added. {@link #clear} and
+   * {@link #close} cancel it.
+   */
+  void startRead(long byteCount, Consumer<Runnable> read) {
+    MemoryBudget.Reservation reservation =
+        context.memory().readBudget().createReservation(target.outputId().encode(), byteCount);
+    reads.add(reservation);
+    Runnable release =
+        () -> {
+          reads.remove(reservation);
+          reservation.release();
+        };
+    reservation.start(() -> read.accept(() -> work.submit(0, () -> release, Runnable::run)));
+  }
+
+  /** Frees the memory. The temporary files are deleted after the submitted work. */
   void close() {
-    isClosed = true;
+    cancelReads();
+    spill.close();
   }
 
   void add(ByteBuffer rows, boolean isUrgent) {
+    noteRowSize(rows);
     work.submitRows(rows, isUrgent, this::merge);
   }
 
@@ -109,6 +167,7 @@ final class MergeTable {
    * start, so only this merge stops.
    */
   void addPane(ByteBuffer chunk) {
+    noteRowSize(chunk);
     work.submitRows(
         chunk,
         false,
@@ -131,6 +190,7 @@ final class MergeTable {
   }
 
   void clear() {
+    cancelReads();
     work.execute(
         () -> {
           merger = null;
@@ -138,60 +198,124 @@ final class MergeTable {
         });
   }
 
-  /** Ends the merge in rows or a pane. {@code onEncoded} runs before the last chunk is sent. */
-  ResultSender.Result finish(Stage.Committing committing, int partitionCount, Runnable onEncoded) {
+  /**
+   * Ends the merge in rows or a pane, and passes them to {@code sender}. {@code onEncoded} runs
+   * before the last chunk is sent.
+   */
+  void finish(
+      Stage.Committing committing, int partitionCount, ResultSender sender, Runnable onEncoded) {
     Partitioning partitioning = interval.getWindow().getPartitioning(partitionCount);
     long expectedCount = stage.getRecordCount(target.group());
-    return new ResultSender.Result(
-        target,
-        stage,
-        work,
-        isExpensive(definition),
-        getMaxInlineFinishBytes(),
-        chunkBytes -> encodeChunk(committing, expectedCount, partitioning, chunkBytes),
-        onEncoded);
+    var result =
+        new ResultSender.Result(
+            target,
+            stage,
+            work,
+            isExpensive(definition),
+            getMaxInlineFinishBytes(),
+            chunkBytes -> encodeChunk(committing, expectedCount, partitioning, chunkBytes),
+            () -> {
+              spill.releaseReservation();
+              onEncoded.run();
+            });
+    prepareEnd(
+        table ->
+            spill.tryWriteRuns(
+                store ->
+                    committing.sortRuns(
+                        table, interval.startMillis(), interval.endMillis(), store)),
+        () -> sender.send(result));
   }
 
   /** Ends the merge in a contribution to each group of the next stage. */
-  void forward(Stage.Forwarding forwarding, Consumer<List<ByteBuffer>> callback) {
+  void forward(Stage.Forwarding forwarding, Consumer<List<Output>> callback) {
     long expectedCount = stage.getRecordCount(target.group());
     KeyGroups consumerGroups = stage.getConsumer().getKeyGroups();
-    work.submit(
-        getMaxInlineFinishBytes(),
-        () -> {
-          size = TableSize.EMPTY;
-          List<ByteBuffer> outputs =
-              forwarding.forward(
-                  takeMerger(expectedCount),
-                  interval.startMillis(),
-                  interval.endMillis(),
-                  consumerGroups);
-          releaseState();
-          return outputs;
-        },
-        callback);
+    prepareEnd(
+        table -> tryForwardRuns(forwarding, table, consumerGroups),
+        () ->
+            work.submit(
+                getMaxInlineFinishBytes(),
+                () -> encodeOutputs(forwarding, takeMerger(expectedCount), consumerGroups),
+                outputs -> {
+                  spill.releaseReservation();
+                  callback.accept(outputs);
+                }));
+  }
+
+  /** An ordinary merge ends inside the call, without a further step on its thread. */
+  private void prepareEnd(Predicate<WindowMerger> sortRuns, Runnable onReady) {
+    if (!mayHaveLargeGroup && account.tryPinUnspilled()) {
+      onReady.run();
+    } else {
+      work.execute(this::getOrCreateMerger);
+      spill.prepareEnd(sortRuns, onReady);
+    }
+  }
+
+  private boolean tryForwardRuns(
+      Stage.Forwarding forwarding, WindowMerger table, KeyGroups consumerGroups) {
+    SpillFile file = outputFile == null ? spill.createFile() : outputFile;
+    outputFile = file;
+    outputBlocks =
+        Stream.<List<SpillFile.Block>>generate(ArrayList::new)
+            .limit(consumerGroups.count())
+            .toList();
+    return file.tryWrite(
+        () ->
+            forwarding.forwardRuns(
+                table,
+                interval.startMillis(),
+                interval.endMillis(),
+                consumerGroups,
+                (rows, group) -> outputBlocks.get(group).add(file.appendBlock(rows))));
+  }
+
+  private List<Output> encodeOutputs(
+      Stage.Forwarding forwarding, WindowMerger table, KeyGroups consumerGroups) {
+    List<ByteBuffer> rows =
+        forwarding.forward(table, interval.startMillis(), interval.endMillis(), consumerGroups);
+    releaseState();
+    return IntStream.range(0, rows.size())
+        .mapToObj(group -> new Output(rows.get(group), findSpilledOutput(group)))
+        .toList();
+  }
+
+  private Optional<SpilledRows> findSpilledOutput(int group) {
+    return Optional.ofNullable(outputFile)
+        .map(file -> new SpilledRows(context.incarnation(), file.getId(), outputBlocks.get(group)));
+  }
+
+  /** No group is larger than the rows that hold it, and only strings make it large. */
+  private void noteRowSize(ByteBuffer rows) {
+    if (!mayHaveLargeGroup && rows.remaining() > MergeSpill.MAX_SMALL_GROUP_BYTES) {
+      mayHaveLargeGroup =
+          definition.findView().stream()
+              .flatMap(view -> view.listStoredExpressions().stream())
+              .anyMatch(expression -> expression.type().kind() == TypeKind.STRING);
+    }
+  }
+
+  private void cancelReads() {
+    // The waiting ones are the latest. They go first, or a release would start them.
+    List.copyOf(reads).reversed().forEach(MemoryBudget.Reservation::release);
+    reads.clear();
+  }
+
+  private long getInlineBytes() {
+    return account.getBytesUnlessNearSpill();
   }
 
   private void merge(ByteBuffer rows) {
     WindowMerger table = getOrCreateMerger();
-    boolean readsUnits = definition.listInputs().contains(new StageInput.Units());
-    if (readsUnits) {
-      spillIfNeeded(rows.remaining());
-    }
     definition.addRows(table, rows);
-    StateSize stateSize = table.computeSize(readsUnits ? stage.getKeyGroups().count() : 0);
-    size = spill.addSpilledSize(stateSize, table.getKeyCount());
-  }
-
-  private void spillIfNeeded(int addedBytes) {
-    if (merger != null && definition.findView().isPresent()) {
-      spill.spillIfNeeded(merger, merger.computeSize(stage.getKeyGroups().count()), addedBytes);
-    }
+    keyCount = table.getKeyCount();
+    account.setMemoryBytes(table.getMemoryBytes());
   }
 
   private void releaseState() {
-    size = TableSize.EMPTY;
-    spill.deleteFile();
+    keyCount = 0;
+    spill.releaseState();
   }
 
   private WindowMerger getOrCreateMerger() {

@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Pane;
 import dev.spillway.log.state.PendingInterval;
@@ -18,7 +19,8 @@ final class PaneReader implements MergeInput {
   private final PendingInterval window;
   private final int keyGroup;
   private final Listener listener;
-  private final Deque<Long> unreadChunkIds = new ArrayDeque<>();
+  private final MergeTable table;
+  private final Deque<ChunkDescriptor> unreadChunks = new ArrayDeque<>();
   private int paneCount;
   private int readCount;
   private boolean isCancelled;
@@ -30,7 +32,13 @@ final class PaneReader implements MergeInput {
     void onPaneChunk(ByteBuffer chunk);
   }
 
-  PaneReader(NodeContext context, PendingInterval window, int keyGroup, Listener listener) {
+  PaneReader(
+      NodeContext context,
+      PendingInterval window,
+      int keyGroup,
+      MergeTable table,
+      Listener listener) {
+    this.table = table;
     this.context = context;
     this.window = window;
     this.keyGroup = keyGroup;
@@ -49,32 +57,34 @@ final class PaneReader implements MergeInput {
       List<Command.CommitResult> chunks = panes.get(paneCount++).getResult(keyGroup);
       ResultHeader header = chunks.getLast().header();
       listener.onPaneCounts(header.recordCount(), header.deadLetterCount());
-      chunks.forEach(
-          entry -> entry.chunk().ifPresent(chunk -> unreadChunkIds.add(chunk.chunkId())));
+      chunks.forEach(entry -> entry.chunk().ifPresent(unreadChunks::add));
     }
-    while (!unreadChunkIds.isEmpty()
-        && readCount < MAX_CONCURRENT_READS
-        && context.computeQueue().canStartTasks()) {
+    while (!unreadChunks.isEmpty() && readCount < MAX_CONCURRENT_READS && table.canStartRead()) {
       readCount++;
-      // A read fails only if the chunk is deleted, because the window has been published.
-      var _ =
-          context
-              .log()
-              .readChunk(unreadChunkIds.removeFirst())
-              .thenAccept(chunk -> context.mainLoop().execute(() -> finishRead(chunk)));
+      ChunkDescriptor chunk = unreadChunks.removeFirst();
+      table.startRead(chunk.length(), onAdded -> readChunk(chunk.chunkId(), onAdded));
     }
+  }
+
+  private void readChunk(long chunkId, Runnable onAdded) {
+    // A read fails only if the chunk is deleted, because the window has been published.
+    var _ =
+        context
+            .log()
+            .readChunk(chunkId)
+            .thenAccept(chunk -> context.mainLoop().execute(() -> finishRead(chunk, onAdded)));
   }
 
   /** Returns whether a chunk waits for space in the compute queue. */
   @Override
   public boolean isBlocked() {
-    return !unreadChunkIds.isEmpty();
+    return !unreadChunks.isEmpty();
   }
 
   /** Returns whether all panes that the window has so far have been passed on. */
   @Override
   public boolean isFinished() {
-    return paneCount == window.getPanes().size() && unreadChunkIds.isEmpty() && readCount == 0;
+    return paneCount == window.getPanes().size() && unreadChunks.isEmpty() && readCount == 0;
   }
 
   @Override
@@ -82,11 +92,12 @@ final class PaneReader implements MergeInput {
     isCancelled = true;
   }
 
-  private void finishRead(ByteBuffer chunk) {
+  private void finishRead(ByteBuffer chunk, Runnable onAdded) {
     if (!isCancelled && !context.computeQueue().isClosed()) {
       readCount--;
       startReads();
       listener.onPaneChunk(chunk);
+      onAdded.run();
     }
   }
 }

@@ -2,11 +2,13 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.PendingStage;
+import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.ResultHeader;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -17,6 +19,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +62,15 @@ final class ResultSender {
       boolean isExpensive,
       int maxInlineBytes,
       IntFunction<ResultChunk> encoder,
-      Runnable onEncoded) {}
+      Runnable onEncoded) {
+    private PendingWindow getWindow() {
+      return stage.getInterval().getWindow();
+    }
+  }
 
   private final NodeContext context;
   private final int chunkBytes;
+  private final ResultQuota quota;
   private final AtomicLong pendingBytes = new AtomicLong();
 
   /** The transfers that wait for the limit, by output id. The first output is served next. */
@@ -78,16 +86,28 @@ final class ResultSender {
   ResultSender(NodeContext context, int chunkBytes) {
     this.context = context;
     this.chunkBytes = chunkBytes;
+    quota = new ResultQuota(context.log()::computeResultSpace);
   }
 
-  /** Returns the size of the chunks that are reserved or encoded, and not committed. */
-  long getPendingBytes() {
-    return pendingBytes.get();
+  /** Adds the chunks that are reserved or encoded and not committed, and the paused tables. */
+  void addUsage(MemoryUsage usage) {
+    usage.addSharedBytes(pendingBytes.get());
+    quota.addUsage(usage);
+  }
+
+  /** Follows the free disk space, and continues the results that it has space for. */
+  void updateQuota(Predicate<OutputId> isDropped) {
+    quota.update(context.getMonotonicMillis(), isDropped);
+    sendQueuedChunks();
   }
 
   /** Sends the remaining chunks. It stops early if another node's result commits first. */
   void send(Result result) {
     Transfer transfer = new Transfer(result);
+    if (isPaused(transfer)) {
+      enqueue(transfer);
+      return;
+    }
     // Reserving a full chunk here would make small results wait for busy merge threads.
     result.tableWork.submit(
         result.maxInlineBytes,
@@ -122,6 +142,8 @@ final class ResultSender {
             target.generation(),
             chunk.partition());
     int byteCount = chunk.batches().remaining();
+    quota.recordChunk(
+        result.getWindow().tableId(), target.outputId(), result.getWindow().getName(), byteCount);
     var _ =
         context
             .log()
@@ -192,6 +214,7 @@ final class ResultSender {
     PriorityQueue<Transfer> queue =
         queuesByOutputId.values().stream()
             .filter(other -> !busyExpensiveIds.contains(other.element().result.target.outputId()))
+            .filter(other -> !isPaused(other.element()))
             .findFirst()
             .orElse(null);
     if (queue == null) {
@@ -204,6 +227,10 @@ final class ResultSender {
       queuesByOutputId.putLast(outputId, queue);
     }
     return transfer;
+  }
+
+  private boolean isPaused(Transfer transfer) {
+    return quota.isPaused(transfer.result.getWindow().tableId());
   }
 
   private boolean isAtLimit() {

@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.engine.TaskLimits;
+
 /** One execution of a task on one executor. */
 final class Attempt {
   final Task task;
@@ -15,6 +17,9 @@ final class Attempt {
   /** The duration of one UDF call after which the executor reports a hang. */
   final int timeoutMillis;
 
+  /** The size of a partial above which the executor declines the task. */
+  final int maxPartialBytes;
+
   /** Whether the executor has confirmed the start, which only isolated attempts ask for. */
   boolean isStarted;
 
@@ -29,12 +34,20 @@ final class Attempt {
   /** Whether another attempt has been queued because this one is late. */
   boolean isReplaced;
 
-  Attempt(Task task, boolean isHedge) {
+  Attempt(Task task, boolean isHedge, int executorCount) {
     this.task = task;
     this.isHedge = isHedge;
     isIsolated = task.isIsolated;
     isSuspect = task.isSuspect();
     expectedNanos = task.estimateNanos();
     timeoutMillis = PoisonIsolator.getHangTimeoutMillis(task);
+    maxPartialBytes =
+        task.isLarge
+            ? TaskLimits.MAX_RECORD_PARTIAL_BYTES
+            : PartialSizes.computeLimitBytes(executorCount);
+  }
+
+  boolean isLarge() {
+    return maxPartialBytes > TaskLimits.MAX_ORDINARY_PARTIAL_BYTES;
   }
 }

@@ -15,11 +15,6 @@ final class ChunkContent {
     this.chunk = chunk;
   }
 
-  ChunkContent(InputChunk chunk, ByteBuffer content) {
-    this(chunk);
-    bytes = CompletableFuture.completedFuture(content);
-  }
-
   long getArrivalMillis() {
     return chunk.arrivalMillis();
   }

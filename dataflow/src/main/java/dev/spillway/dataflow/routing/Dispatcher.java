@@ -102,21 +102,22 @@ final class Dispatcher {
 
   /** Throws {@link FormatException} unless {@code result} matches the executor's current task. */
   void validateResult(RemoteExecutor executor, TaskCompleted result) {
-    Task task = executor.getCurrentAttempt(result.taskId()).task;
+    Attempt attempt = executor.getCurrentAttempt(result.taskId());
+    Task task = attempt.task;
     if (result.waitNanos() < 0 || result.costNanos() < result.waitNanos()) {
       throw new FormatException(
           "task %d took %d ns, of which it waited %d"
               .formatted(task.id, result.costNanos(), result.waitNanos()));
     }
-    if (!isDeclined(task, result)) {
+    if (!isDeclined(attempt, result)) {
       cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
     }
   }
 
   /** An executor sends no partial for a task whose output or duration is too large. */
-  private static boolean isDeclined(Task task, TaskCompleted result) {
+  private static boolean isDeclined(Attempt attempt, TaskCompleted result) {
     return !result.partial().hasRemaining()
-        && (task.recordCount > 1 || !result.oversizedViewIds().isEmpty());
+        && (!attempt.isLarge() || !result.oversizedViewIds().isEmpty());
   }
 
   /** Accepts a validated result, unless its task is no longer open. */
@@ -135,13 +136,9 @@ final class Dispatcher {
     if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
       task.ledger.confirmCounts();
     }
-    boolean isDeclined = isDeclined(task, result);
+    boolean isDeclined = isDeclined(attempt, result);
     if (isDeclined && task.isOpen()) {
-      if (task.recordCount > 1) {
-        split(task, OVERSIZED_PIECE_COUNT);
-      } else {
-        poison.handleOversizedRecord(task, result.oversizedViewIds(), nowNanos);
-      }
+      handleDecline(attempt, result, nowNanos);
     }
     boolean isAccepted = !isDeclined && task.ledger.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
@@ -152,9 +149,26 @@ final class Dispatcher {
         task.ledger.plan.endStall();
       }
       hedges.recordCompletedWork(attempt.expectedNanos);
-      task.ledger.recordRunTime(busyNanos);
+      task.ledger.plan.partialSizes.recordPartial(
+          task.recordCount, result.partial().remaining(), attempt.maxPartialBytes);
       reportIfLate(executor, task, busyNanos, nowNanos);
       task.ledger.listener.onPartial(result.partial());
+    }
+  }
+
+  /** Divides the task. One record gets a second attempt, with the limits of a large record. */
+  private void handleDecline(Attempt attempt, TaskCompleted result, long nowNanos) {
+    Task task = attempt.task;
+    if (result.abortedStepCount() == 0) {
+      task.ledger.plan.partialSizes.recordDecline(task.ledger.getPlausibleRecordCount(task));
+    }
+    if (task.recordCount > 1) {
+      split(task, OVERSIZED_PIECE_COUNT);
+    } else if (attempt.isLarge()) {
+      poison.handleOversizedRecord(task, result.oversizedViewIds(), nowNanos);
+    } else if (!task.isLarge) {
+      task.isLarge = true;
+      enqueue(task, false);
     }
   }
 
@@ -213,6 +227,7 @@ final class Dispatcher {
       enqueue(attempt.task, false);
     } else if (isHedgingAllowed
         && !attempt.isSlow
+        && !attempt.isLarge()
         && !attempt.task.ledger.plan.isSlow()
         && !attempt.task.isQueued
         && hedges.tryHedge(
@@ -261,7 +276,7 @@ final class Dispatcher {
         sendQueuedTasks(ledger, nowNanos);
         cutTasks(ledger, reservedCount, nowNanos);
       }
-      isEarlierJobWaiting |= !ledger.queuedTasks.isEmpty() && !ledger.plan.isSlow();
+      isEarlierJobWaiting |= waitsForExecutor(ledger) && !ledger.plan.isSlow();
       if (ledger.isClosed()) {
         readAhead(ledger, readAheadCount, nowNanos);
         readAheadCount -= ledger.getWaitingTaskCount();
@@ -286,12 +301,16 @@ final class Dispatcher {
     }
   }
 
+  private boolean waitsForExecutor(Ledger ledger) {
+    return !ledger.queuedTasks.isEmpty() && !waitsForMemory(ledger.queuedTasks.getFirst());
+  }
+
   /** Asks for more executors if tasks remain that none could take. */
   private void requestLeases(long nowNanos) {
     long waitingCount = 0;
     long borrowingCount = 0;
     for (Ledger ledger : jobs.getLedgers()) {
-      long taskCount = ledger.queuedTasks.size();
+      long taskCount = waitsForExecutor(ledger) ? ledger.queuedTasks.size() : 0;
       if (canCutTask(ledger) && getNextRecordCount(ledger) > 0) {
         taskCount += TaskSizing.estimateTaskCount(ledger);
       }
@@ -385,6 +404,10 @@ final class Dispatcher {
       } else if (task.isOpen() && task.waitsForSuspect()) {
         task.isQueued = true;
         skippedTasks.add(task);
+      } else if (task.isOpen() && waitsForMemory(task)) {
+        task.isQueued = true;
+        skippedTasks.add(task);
+        break;
       } else if (task.isOpen()) {
         RemoteExecutor executor =
             selector.selectExecutor(task, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);
@@ -410,14 +433,32 @@ final class Dispatcher {
     skippedTasks.reversed().forEach(ledger.queuedTasks::addFirst);
   }
 
+  /**
+   * A task without a running attempt waits while its job takes no partials. The node also has
+   * memory for only one large record at a time, and for a second attempt at it if the first is
+   * late.
+   */
+  private boolean waitsForMemory(Task task) {
+    boolean isRunning = task.runningAttemptCount > 0;
+    return (!isRunning && !task.ledger.listener.canAcceptPartials())
+        || (task.isLarge && countLargeAttempts() > (isRunning ? 1 : 0));
+  }
+
+  private long countLargeAttempts() {
+    return pool.getExecutors().stream()
+        .flatMap(executor -> executor.attempts.stream())
+        .filter(Attempt::isLarge)
+        .count();
+  }
+
   private void sendAttempt(RemoteExecutor executor, Task task, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
     List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
     for (RecordRange range : task.ranges) {
-      range.resolve(poison.getPoisonReasons(task.ledger, range.batch().partition()), ranges);
+      range.resolve(cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()), ranges);
     }
-    ranges = poison.markPublishedRecords(task.ledger, ranges);
-    Attempt attempt = new Attempt(task, task.isHedge);
+    ranges = cluster.markPublishedRecords(plan.getTableId(), ranges);
+    Attempt attempt = new Attempt(task, task.isHedge, pool.getExecutors().size());
     task.runningAttemptCount++;
     task.totalAttemptCount++;
     plan.recentServiceNanos += (double) attempt.expectedNanos;
@@ -428,7 +469,13 @@ final class Dispatcher {
       pool.recallWorkers(nowNanos);
     }
     RunTask message =
-        new RunTask(task.id, plan.id, attempt.timeoutMillis, attempt.isIsolated, ranges);
+        new RunTask(
+            task.id,
+            plan.id,
+            attempt.timeoutMillis,
+            attempt.isIsolated,
+            attempt.maxPartialBytes,
+            ranges);
     executor.sendAttempt(attempt, message, nowNanos);
   }
 

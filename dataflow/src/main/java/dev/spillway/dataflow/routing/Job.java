@@ -1,15 +1,11 @@
 package dev.spillway.dataflow.routing;
 
 import dev.spillway.log.state.InputChunk;
-import java.nio.ByteBuffer;
 
 /** A set of input chunks, each record of which is reported in exactly one partial. */
 public interface Job {
   /** Adds the batches of {@code chunk}. Not allowed after {@link #close}. */
   void addChunk(InputChunk chunk);
-
-  /** As {@link #addChunk}, for a chunk that is not in the log. */
-  void addUnstoredChunk(InputChunk chunk, ByteBuffer content);
 
   /** Runs the input added so far without waiting until it fills a task. */
   void flush();

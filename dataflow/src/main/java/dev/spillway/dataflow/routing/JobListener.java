@@ -21,11 +21,6 @@ public interface JobListener {
    */
   default void onExecutorLost() {}
 
-  /** Returns whether the partials are only measured. Poison marks then apply to this job only. */
-  default boolean isDryRun() {
-    return false;
-  }
-
   /**
    * Called when the state of one record exceeds an executor's limit. Unless the listener cancels
    * the job, the views with the most state get a poison mark.

@@ -2,7 +2,6 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.transport.Clock;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,7 +29,7 @@ final class JobQueue {
     List<Ledger> ordered = new ArrayList<>(ledgers);
     ordered.sort(
         Comparator.comparingDouble((Ledger ledger) -> ledger.plan.recentServiceNanos)
-            .thenComparingLong(Ledger::getDeadlineMillis));
+            .thenComparingLong(ledger -> ledger.endMillis));
     return ordered;
   }
 
@@ -71,23 +70,13 @@ final class JobQueue {
 
     @Override
     public void addChunk(InputChunk chunk) {
-      addContent(new ChunkContent(chunk));
-    }
-
-    private void addContent(ChunkContent content) {
       if (ledger.isClosed()) {
-        throw new IllegalStateException(
-            "chunk " + content.chunk.chunkId() + " was added after close");
+        throw new IllegalStateException("chunk " + chunk.chunkId() + " was added after close");
       }
       if (!ledger.isCancelled) {
-        ledger.addChunk(content);
+        ledger.addChunk(new ChunkContent(chunk));
         changeListener.run();
       }
-    }
-
-    @Override
-    public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
-      addContent(new ChunkContent(chunk, content));
     }
 
     @Override

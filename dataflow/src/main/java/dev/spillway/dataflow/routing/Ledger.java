@@ -7,10 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -25,18 +22,12 @@ final class Ledger {
   /** Each piece of a batch sends and decompresses the whole batch again. */
   private static final int MAX_PIECES_PER_BATCH = 64;
 
-  /** A dry run's deadline moves by this multiple of its run time, so a long one yields. */
-  private static final int DRY_RUN_AGING_FACTOR = 4;
-
   final RoutedPlan plan;
   final long endMillis;
   final JobListener listener;
 
   /** Open tasks whose input is in memory and that wait for an executor. */
   final Deque<Task> queuedTasks = new ArrayDeque<>();
-
-  /** A dry run's records have no offsets in the log, so its poison marks stay here. */
-  final NavigableMap<Long, Map<Integer, String>> dryRunPoisonReasons = new TreeMap<>();
 
   int loadingTaskCount;
   long lastLoadNanos;
@@ -59,7 +50,6 @@ final class Ledger {
   private boolean isFlushRequested;
   private boolean isClosed;
   private long closeNanos;
-  private long dryRunNanos;
 
   Ledger(RoutedPlan plan, long endMillis, JobListener listener, LongSupplier taskIds) {
     this.plan = plan;
@@ -101,19 +91,6 @@ final class Ledger {
   void confirmCounts() {
     areCountsConfirmed = true;
     addUncovered(0, uncoveredRecordCount - backlogRecordCount);
-  }
-
-  /** Notes that an executor has spent {@code busyNanos} on one of its tasks. */
-  void recordRunTime(long busyNanos) {
-    if (listener.isDryRun() && busyNanos > 0) {
-      plan.yieldingRecordCount += dryRunNanos == 0 ? backlogRecordCount : 0;
-      dryRunNanos += busyNanos;
-    }
-  }
-
-  /** Returns the time by which the jobs of one plan are ordered. */
-  long getDeadlineMillis() {
-    return endMillis + DRY_RUN_AGING_FACTOR * dryRunNanos / Nanos.MILLISECOND;
   }
 
   void requestFlush() {
@@ -250,6 +227,5 @@ final class Ledger {
     uncoveredRecordCount += recordCount;
     backlogRecordCount += plausibleCount;
     plan.backlogRecordCount += plausibleCount;
-    plan.yieldingRecordCount += dryRunNanos > 0 ? plausibleCount : 0;
   }
 }

@@ -126,9 +126,7 @@ final class PlanRegistry {
     Map<Integer, Long> nanosByTableId = new HashMap<>();
     for (RoutedPlan plan : plans.values()) {
       nanosByTableId.merge(
-          plan.getTableId(),
-          plan.estimateNanos(Math.max(0, plan.getActiveBacklogCount() - plan.yieldingRecordCount)),
-          Long::sum);
+          plan.getTableId(), plan.estimateNanos(plan.getActiveBacklogCount()), Long::sum);
     }
     Map<Integer, Long> millisByTableId = new HashMap<>();
     nanosByTableId.forEach(

@@ -3,8 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
-import dev.spillway.engine.TaskExecutor;
-import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.TaskLimits;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Stall;
 import dev.spillway.worker.protocol.ExitCodes;
@@ -12,10 +11,8 @@ import dev.spillway.worker.protocol.ResidentControl;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -100,20 +97,6 @@ final class PoisonIsolator {
         .replaceAll("\\p{Cntrl}", " ");
   }
 
-  /** Adds the marks of imported dead letters. A dry run's records have no offsets yet. */
-  List<BatchRange> markPublishedRecords(Ledger ledger, List<BatchRange> ranges) {
-    return ledger.listener.isDryRun()
-        ? ranges
-        : cluster.markPublishedRecords(ledger.plan.getTableId(), ranges);
-  }
-
-  /** Returns the marks that apply to a partition in the job of {@code ledger}, by offset. */
-  NavigableMap<Long, Map<Integer, String>> getPoisonReasons(Ledger ledger, int partition) {
-    return ledger.listener.isDryRun()
-        ? ledger.dryRunPoisonReasons
-        : cluster.getPoisonReasons(ledger.plan.getTableId(), partition);
-  }
-
   /**
    * Handles an attempt of an open task that was running when its executor ended.
    *
@@ -196,8 +179,9 @@ final class PoisonIsolator {
     task.ledger.listener.onOversizedRecord();
     if (task.isOpen()) {
       String reason =
-          "the window state of the record exceeds %d bytes"
-              .formatted(TaskExecutor.MAX_RECORD_PARTIAL_BYTES);
+          "the groups of the record exceed the limit of %d bytes, or of %d bytes in memory"
+              .formatted(
+                  TaskLimits.LARGE_RECORD.groupBytes(), TaskLimits.LARGE_RECORD.tableBytes());
       markRecord(task, viewIds, reason, nowNanos);
     }
   }
@@ -271,13 +255,6 @@ final class PoisonIsolator {
   private void markRecord(Task task, List<Integer> markedIds, String reason, long nowNanos) {
     Command.Condemn mark = createMark(task, markedIds, reason);
     task.ledger.plan.suspects.remove(task);
-    if (task.ledger.listener.isDryRun()) {
-      Map<Integer, String> reasons =
-          task.ledger.dryRunPoisonReasons.computeIfAbsent(mark.offset(), _ -> new HashMap<>());
-      markedIds.forEach(id -> reasons.put(id, mark.reason()));
-      taskQueue.accept(task);
-      return;
-    }
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
         mark.partition(),

@@ -37,6 +37,7 @@ final class RoutedPlan {
   final boolean callsUdf;
   final UdfPool udfPool;
   final PartialValidator validator;
+  final PartialSizes partialSizes = new PartialSizes();
 
   /** The open tasks of one record that have ended an executor, and now run only on fresh ones. */
   final SequencedSet<Task> suspects = new LinkedHashSet<>();
@@ -49,9 +50,6 @@ final class RoutedPlan {
 
   /** Records that are committed and have no partial yet. */
   long backlogRecordCount;
-
-  /** The part of the backlog that is in started dry runs, which other jobs do not wait for. */
-  long yieldingRecordCount;
 
   /** Committed records, decaying over a few seconds. */
   double recentRecordCount;

@@ -16,6 +16,9 @@ final class Task {
 
   boolean isQueued;
 
+  /** Whether its one record has exceeded the limit of an ordinary partial. */
+  boolean isLarge;
+
   /** Whether the next attempt is speculative. */
   boolean isHedge;
 

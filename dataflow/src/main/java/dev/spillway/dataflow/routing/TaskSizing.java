@@ -19,12 +19,17 @@ final class TaskSizing {
 
   private TaskSizing() {}
 
-  /** Returns whether {@code task} was cut with an estimate that an abort has since disproved. */
+  /**
+   * Returns whether {@code task} was cut with an estimate that other tasks have since disproved.
+   */
   static boolean isOversized(Task task) {
-    return task.recordCount > 1
-        && task.runningAttemptCount == 0
-        && task.ledger.plan.estimateDivisibleNanos(task.ledger.getPlausibleRecordCount(task))
-            > 2 * FULL_TASK_NANOS;
+    if (task.recordCount == 1 || task.runningAttemptCount > 0) {
+      return false;
+    }
+    RoutedPlan plan = task.ledger.plan;
+    long recordCount = task.ledger.getPlausibleRecordCount(task);
+    return plan.estimateDivisibleNanos(recordCount) > 2 * FULL_TASK_NANOS
+        || recordCount > 2 * plan.partialSizes.getMaxRecordCount();
   }
 
   /** Returns into how many pieces to split {@code task} for a worker whose speed is unknown. */
@@ -46,6 +51,15 @@ final class TaskSizing {
    * @param executorCount the executors over which the last input of a slice is spread
    */
   static long getNextRecordCount(Ledger ledger, long timeMillis, int executorCount) {
+    long recordCount = getRecordCountByTime(ledger, timeMillis, executorCount);
+    long maxRecordCount = ledger.plan.partialSizes.getMaxRecordCount();
+    boolean fillsPartial = ledger.getUncutRecordCount() >= maxRecordCount;
+    return recordCount == 0 && fillsPartial
+        ? maxRecordCount
+        : Math.min(recordCount, maxRecordCount);
+  }
+
+  private static long getRecordCountByTime(Ledger ledger, long timeMillis, int executorCount) {
     long uncutNanos = ledger.plan.estimateNanos(ledger.getUncutRecordCount());
     long remainingMillis = ledger.isClosed() ? 0 : Math.max(0, ledger.endMillis - timeMillis);
     long thresholdNanos =

@@ -1,16 +1,16 @@
 package dev.spillway.dataflow.runtime;
 
-import dev.spillway.dataflow.admission.TableSize;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Runs one incarnation's table work on the {@link ComputeThreads}. Refusing input does not bound
- * the queue during a recomputation, so its producers ask before they add to it.
+ * Runs one incarnation's table work on the {@link ComputeThreads}. Its producers ask before they
+ * add to it, because what they would add can wait on a disk or be requested again.
  */
 public final class ComputeQueue {
   /** Merging this much, or splitting or ranking such a table, takes about a millisecond. */
@@ -28,9 +28,9 @@ public final class ComputeQueue {
     this.mainLoop = mainLoop;
   }
 
-  /** {@code tableSize} must reflect all work of the sequence that has finished. */
-  public Sequence createSequence(Scheduler thread, Supplier<TableSize> tableSize) {
-    return new Sequence(thread, tableSize, queuedBytes);
+  /** {@code tableBytes} returns the size that decides whether work may run inside the call. */
+  public Sequence createSequence(Scheduler thread, LongSupplier tableBytes) {
+    return new Sequence(thread, tableBytes, queuedBytes);
   }
 
   /**
@@ -38,8 +38,8 @@ public final class ComputeQueue {
    * work of other tables, so they count only in {@code ownQueuedBytes}, which the caller bounds.
    */
   public Sequence createIsolatedSequence(
-      Scheduler thread, Supplier<TableSize> tableSize, AtomicLong ownQueuedBytes) {
-    return new Sequence(thread, tableSize, ownQueuedBytes);
+      Scheduler thread, LongSupplier tableBytes, AtomicLong ownQueuedBytes) {
+    return new Sequence(thread, tableBytes, ownQueuedBytes);
   }
 
   public long getQueuedBytes() {
@@ -72,16 +72,16 @@ public final class ComputeQueue {
    */
   public final class Sequence {
     private final Scheduler thread;
-    private final Supplier<TableSize> tableSize;
+    private final LongSupplier tableBytes;
     private final AtomicLong rowBytes;
     private final AtomicInteger queuedCount = new AtomicInteger();
 
     private volatile boolean isAbandoned;
 
-    private Sequence(Scheduler thread, Supplier<TableSize> tableSize, AtomicLong rowBytes) {
+    private Sequence(Scheduler thread, LongSupplier tableBytes, AtomicLong rowBytes) {
       this.rowBytes = rowBytes;
       this.thread = thread;
-      this.tableSize = tableSize;
+      this.tableBytes = tableBytes;
     }
 
     /** Passes {@code rows} to {@code consumer}. */
@@ -124,7 +124,7 @@ public final class ComputeQueue {
     }
 
     private void runInOrder(long maxInlineBytes, Runnable task) {
-      if (queuedCount.get() == 0 && tableSize.get().memoryBytes() < maxInlineBytes) {
+      if (queuedCount.get() == 0 && maxInlineBytes > 0 && tableBytes.getAsLong() < maxInlineBytes) {
         runUnlessClosed(task);
         return;
       }

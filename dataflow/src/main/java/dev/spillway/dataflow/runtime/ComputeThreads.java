@@ -17,10 +17,15 @@ import java.util.stream.IntStream;
  * @param combine folds partials and splits them into contributions
  * @param rank merges the overall top-k views, in both stages
  * @param expensive merge the views with expensive calls after the aggregate
+ * @param spill merges and sorts the runs of spilled tables
  * @param merge merge and encode all other outputs
  */
 public record ComputeThreads(
-    Scheduler combine, Scheduler rank, ViewThreads expensive, List<Scheduler> merge) {
+    Scheduler combine,
+    Scheduler rank,
+    ViewThreads expensive,
+    Scheduler spill,
+    List<Scheduler> merge) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
@@ -31,6 +36,7 @@ public record ComputeThreads(
         threadFactory.apply("combine"),
         threadFactory.apply("rank"),
         new ViewThreads(threadFactory),
+        threadFactory.apply("spill"),
         IntStream.range(0, mergeCount)
             .mapToObj(index -> threadFactory.apply("merge-" + index))
             .toList());

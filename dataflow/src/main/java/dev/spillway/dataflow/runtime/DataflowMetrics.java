@@ -56,7 +56,7 @@ public final class DataflowMetrics {
         createCounter(
             registry,
             "spillway_merge_spilled_bytes_total",
-            "Window state above the memory limit that this node wrote to temporary files");
+            "Compressed window state that this node wrote to temporary files");
     hedgedMerges =
         createCounter(
             registry,

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.runtime;
 
+import dev.spillway.dataflow.memory.NodeMemory;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics;
 import dev.spillway.log.state.Membership;
@@ -15,7 +16,7 @@ public record NodeContext(
     Scheduler mainLoop,
     ComputeThreads threads,
     ComputeQueue computeQueue,
-    SpillArea spillArea,
+    NodeMemory memory,
     DataflowMetrics metrics,
     int incarnation) {
 

@@ -126,32 +126,6 @@ class DispatchTest {
   }
 
   @Test
-  void longDryRunNeitherDelaysLaterJobsNorCountsAsTheirBacklog() {
-    fixture.isDryRun = true;
-    fixture.submitJob(50_000, 50_000, 50_000, 50_000, 50_000, 50_000, 50_000, 50_000);
-    fixture.isDryRun = false;
-    fixture.time.runFor(500);
-    assertThat(fixture.router.getStatus().backlogMillisByTableId()).containsEntry(1, 0L);
-
-    fixture.submitJob(1_000);
-    fixture.time.runFor(200);
-    assertThat(fixture.delaysMillis).hasSize(1);
-    fixture.assertExactCoverage();
-  }
-
-  @Test
-  void longDryRunFinishesUnderOverload() {
-    fixture.isDryRun = true;
-    fixture.submitJob(50_000);
-    fixture.isDryRun = false;
-
-    fixture.runLoad(RouterFixture.PEAK_RATE, 20_000);
-
-    assertThat(fixture.coveredOffsets.nextClearBit(0)).isGreaterThanOrEqualTo(50_000);
-    assertThat(fixture.router.getStatus().backlogMillis()).isGreaterThan(10_000);
-  }
-
-  @Test
   void reportsNothingForACancelledJob() {
     Job job = fixture.openJob(0);
     job.addChunk(fixture.createChunk(50_000));

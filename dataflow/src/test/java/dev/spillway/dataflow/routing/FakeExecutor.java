@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
@@ -193,6 +194,17 @@ final class FakeExecutor implements Connection {
       partial.writeVarInt((int) offset).writeVarInt(range.recordCount());
       partial.writeBoolean(range.poisonReasons() != null);
     }
+    long paddingBytes = recordCount * fixture.partialBytesPerRecord;
+    if (paddingBytes > task.maxPartialBytes()) {
+      fixture.declinedTaskCount++;
+      replyAfter(
+          MILLISECOND,
+          new WorkerMessage.TaskCompleted(
+              task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
+      return;
+    }
+    // An empty range ends the coverage.
+    partial.writeVarInt(0).writeVarInt(0).writeRaw(ByteBuffer.allocate((int) paddingBytes));
     long callNanos = isBusyWithOtherPlan() ? fixture.otherNanosPerRecord : fixture.nanosPerRecord;
     udfTaskCount += plansById.get(task.planId()).callsUdf() ? 1 : 0;
     if (callNanos > task.timeoutMillis() * MILLISECOND || udfTaskCount > fixture.maxUdfTaskCount) {
@@ -225,6 +237,12 @@ final class FakeExecutor implements Connection {
             rereadNanos,
             List.of(),
             isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
+  }
+
+  /** Returns whether it runs a task with the limits of a large record. */
+  boolean isRunningLargeRecord() {
+    return runningTask != null
+        && runningTask.maxPartialBytes() > TaskLimits.MAX_ORDINARY_PARTIAL_BYTES;
   }
 
   private void scheduleProgress(RunTask task, boolean isCallSlow, long delayNanos) {

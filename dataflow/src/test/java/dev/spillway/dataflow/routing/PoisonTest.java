@@ -41,18 +41,6 @@ class PoisonTest {
   }
 
   @Test
-  void aDryRunMeasuresAPoisonRecordWithoutCommittingAMark() {
-    fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
-    fixture.isDryRun = true;
-    fixture.submitJob(100);
-    fixture.time.runFor(20_000);
-
-    assertThat(fixture.delaysMillis).hasSize(1);
-    fixture.assertExactCoverage();
-    assertThat(fixture.cluster.proposedPoisonMarks).isEmpty();
-  }
-
-  @Test
   void appliesThePoisonMarkOfAnotherNodeWithoutAFailure() {
     fixture.poisonByOffset.put(5L, FakeExecutor.Poison.EXIT);
     fixture.cluster.poisonReasons.put(5L, Map.of(-FakeCluster.PLAN.table().id(), "exit"));

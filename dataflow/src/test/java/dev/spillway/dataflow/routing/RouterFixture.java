@@ -56,9 +56,9 @@ final class RouterFixture implements ResidentControl {
   /** The rate of each other node, or 0 for the same rate as here. */
   double fixedPeerRate;
 
+  boolean canAcceptPartials = true;
   boolean isWarmUpFatal;
   boolean isUdfWarmUpFatal;
-  boolean isDryRun;
   boolean areResidentsImmune;
   int poisonViewId;
 
@@ -83,6 +83,8 @@ final class RouterFixture implements ResidentControl {
   long residentCpuNanos;
   int attemptCount;
   int failedTaskCount;
+  int declinedTaskCount;
+  long partialBytesPerRecord;
   long longestTaskNanos;
   long workerCpuNanos;
   long workerMillis;
@@ -176,7 +178,6 @@ final class RouterFixture implements ResidentControl {
 
   Job openJob(TablePlan plan, long endMillis) {
     openJobCount++;
-    boolean isJobDryRun = isDryRun;
     return router.openJob(
         plan,
         endMillis,
@@ -187,8 +188,8 @@ final class RouterFixture implements ResidentControl {
           }
 
           @Override
-          public boolean isDryRun() {
-            return isJobDryRun;
+          public boolean canAcceptPartials() {
+            return canAcceptPartials;
           }
 
           @Override
@@ -295,6 +296,9 @@ final class RouterFixture implements ResidentControl {
     while (partial.remaining() > 0) {
       int startOffset = partial.readVarInt();
       int endOffset = startOffset + partial.readVarInt();
+      if (endOffset == startOffset) {
+        return;
+      }
       if (!coveredOffsets.get(startOffset, endOffset).isEmpty()) {
         throw new AssertionError("offsets " + startOffset + " to " + endOffset + " overlap");
       }

@@ -136,21 +136,21 @@ class SlowPlanTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "4, false", "4, true"})
-  void aHangingUdfLeavesAResidentExecutorToOtherTables(int nodeCores, boolean isDryRun) {
+  @ValueSource(ints = {2, 4})
+  void aHangingUdfLeavesAResidentExecutorToOtherTables(int nodeCores) {
     RouterFixture node =
         new RouterFixture(RouterConfig.forNodeCores(nodeCores).withMaxWorkers(0), 1);
     // An open job keeps the plan registered, as the catalog does.
     node.openJob(createUdfPlan(2), 0);
 
-    assertThat(measureDelayBesideHang(node, isDryRun)).isLessThan(200);
+    assertThat(measureDelayBesideHang(node)).isLessThan(200);
   }
 
   @Test
   void aUdfThatHangsAsSoonAsItIsDeployedDelaysNoOtherTable() {
     RouterFixture node = new RouterFixture(ONE_RESIDENT.withMaxWorkers(0), 1);
 
-    assertThat(measureDelayBesideHang(node, false)).isLessThan(200);
+    assertThat(measureDelayBesideHang(node)).isLessThan(200);
   }
 
   @ParameterizedTest
@@ -165,7 +165,7 @@ class SlowPlanTest {
       plans.forEach(plan -> node.openJob(plan, 0));
     }
 
-    assertThat(measureDelayBesideHang(node, false, plans)).isLessThan(200);
+    assertThat(measureDelayBesideHang(node, plans)).isLessThan(200);
   }
 
   @Test
@@ -238,22 +238,19 @@ class SlowPlanTest {
         .hasSize(tableCount);
   }
 
-  private static long measureDelayBesideHang(RouterFixture node, boolean isDryRun) {
-    return measureDelayBesideHang(node, isDryRun, List.of(createUdfPlan(2)));
+  private static long measureDelayBesideHang(RouterFixture node) {
+    return measureDelayBesideHang(node, List.of(createUdfPlan(2)));
   }
 
   /** Returns the cheap table's worst delay in ms, if a UDF hangs just before a window's end. */
-  private static long measureDelayBesideHang(
-      RouterFixture node, boolean isDryRun, List<TablePlan> plans) {
+  private static long measureDelayBesideHang(RouterFixture node, List<TablePlan> plans) {
     node.runLoad(NORMAL_RATE / 2.0, 5_950);
     node.otherNanosPerRecord = 3_600_000 * MILLISECOND;
-    node.isDryRun = isDryRun;
     for (int index = 0; index < 4 * plans.size(); index++) {
       Job job = node.openJob(plans.get(index % plans.size()), node.time.getWallMillis());
       job.addChunk(node.createChunk(200));
       job.close();
     }
-    node.isDryRun = false;
     node.runLoad(NORMAL_RATE / 2.0, 20_000);
     assertThat(node.delaysMillis).hasSize(25);
     return node.getWorstDelayMillis();

@@ -2,14 +2,10 @@ package dev.spillway.dataflow.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.dataflow.admission.TableSize;
-import dev.spillway.transport.Cancellable;
-import dev.spillway.transport.Scheduler;
+import dev.spillway.dataflow.ManualScheduler;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class ComputeQueueTest {
@@ -17,8 +13,8 @@ class ComputeQueueTest {
   private final ManualScheduler thread = new ManualScheduler();
   private final ComputeQueue queue = new ComputeQueue(mainLoop, 1000);
   private final List<String> steps = new ArrayList<>();
-  private TableSize tableSize = TableSize.EMPTY;
-  private final ComputeQueue.Sequence sequence = queue.createSequence(thread, () -> tableSize);
+  private long tableBytes;
+  private final ComputeQueue.Sequence sequence = queue.createSequence(thread, () -> tableBytes);
 
   @Test
   void shortUrgentWorkRunsInlineAndItsCallbackLater() {
@@ -43,7 +39,7 @@ class ComputeQueueTest {
 
   @Test
   void workOnALargeTableStaysOffTheMainLoop() {
-    tableSize = TableSize.forBuffers(100);
+    tableBytes = 100;
     sequence.submit(100, () -> steps.add("finish"), _ -> steps.add("callback"));
     assertThat(steps).isEmpty();
 
@@ -51,25 +47,5 @@ class ComputeQueueTest {
     queue.close();
     mainLoop.runTasks();
     assertThat(steps).containsExactly("finish");
-  }
-
-  private static final class ManualScheduler implements Scheduler {
-    private final Queue<Runnable> tasks = new ArrayDeque<>();
-
-    @Override
-    public void execute(Runnable task) {
-      tasks.add(task);
-    }
-
-    @Override
-    public Cancellable schedule(long delayNanos, Runnable task) {
-      throw new UnsupportedOperationException("the compute queue sets no timers");
-    }
-
-    void runTasks() {
-      while (!tasks.isEmpty()) {
-        tasks.remove().run();
-      }
-    }
   }
 }

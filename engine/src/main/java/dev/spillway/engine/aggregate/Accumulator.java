@@ -56,11 +56,6 @@ interface Accumulator {
   /** Reads {@code groupCount} states of {@code type}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, DataType type);
 
-  /** Reads valid states, and adds the JSON length of each one's string to {@code textBytes}. */
-  default void measureText(WireReader reader, long[] textBytes, DataType type) {
-    validate(reader, textBytes.length, type);
-  }
-
   /** Sets the group's result; throws {@code DataException} if it is outside the type's range. */
   void load(int group, ValueVector result, int row);
 }

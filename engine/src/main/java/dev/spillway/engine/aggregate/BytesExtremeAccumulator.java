@@ -94,13 +94,6 @@ final class BytesExtremeAccumulator implements Accumulator {
   }
 
   @Override
-  public void measureText(WireReader reader, long[] textBytes, DataType type) {
-    for (int index = 0; index < textBytes.length; index++) {
-      textBytes[index] += KeyValidator.countTextBytes(reader.readBuffer());
-    }
-  }
-
-  @Override
   public void load(int group, ValueVector result, int row) {
     if (extremes[group].length == 0) {
       result.setNull(row);

@@ -12,7 +12,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ObjIntConsumer;
 
 /**
  * The index for string, wide decimal and composite keys, which it stores in {@link KeyEncoding}.
@@ -150,26 +149,13 @@ final class BytesKeyIndex implements KeyIndex {
   @Override
   public void validate(WireReader reader, int groupCount, List<DataType> types) {
     KeyValidator validator = new KeyValidator(types);
-    readKeys(reader, groupCount, (key, _) -> validator.validate(key));
-  }
-
-  @Override
-  public void measureText(WireReader reader, long[] textBytes, List<DataType> types) {
-    readKeys(
-        reader,
-        textBytes.length,
-        (key, index) -> textBytes[index] += KeyValidator.countTextBytes(key));
-  }
-
-  private static void readKeys(
-      WireReader reader, int groupCount, ObjIntConsumer<ByteBuffer> consumer) {
     int[] lengths = new int[groupCount];
     for (int index = 0; index < groupCount; index++) {
       lengths[index] = reader.readVarInt();
     }
     WireReader encodedKeys = new WireReader(reader.readBuffer());
     for (int index = 0; index < groupCount; index++) {
-      consumer.accept(encodedKeys.readRaw(lengths[index]), index);
+      validator.validate(encodedKeys.readRaw(lengths[index]));
     }
   }
 

@@ -16,8 +16,8 @@ import java.util.Map;
  * SUM of integers and unscaled decimals. A group's sum is a long plus, once that has overflowed, a
  * BigInteger. Only the final total must fit the result type.
  *
- * <p>If a single value can exceed a long, every group has a slot for that BigInteger. Admission
- * reserves the memory of an empty group, and a map entry would be several times as large.
+ * <p>If a single value can exceed a long, every group has a slot for that BigInteger, because most
+ * groups then need one, and a map entry would be five times as large.
  */
 final class ExactSumAccumulator implements Accumulator {
   private static final byte EMPTY = 0;

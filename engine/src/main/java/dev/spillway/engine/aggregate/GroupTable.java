@@ -63,17 +63,6 @@ public final class GroupTable implements OutputState {
     return new GroupTable(view, keys);
   }
 
-  /** Returns the memory of one group of {@code view}, without the content of encoded values. */
-  public static long getBytesPerGroup(ViewDefinition view) {
-    long byteCount = KeyIndex.MAX_BYTES_PER_KEY;
-    for (Aggregate aggregate : view.aggregates()) {
-      Accumulator accumulator = Accumulator.create(aggregate);
-      accumulator.grow(1);
-      byteCount += accumulator.getMemoryBytes();
-    }
-    return byteCount;
-  }
-
   public int getGroupCount() {
     return keys.getSize();
   }
@@ -165,16 +154,6 @@ public final class GroupTable implements OutputState {
 
   void validateKeys(WireReader reader, int groupCount) {
     keys.validate(reader, groupCount, keyTypes);
-  }
-
-  void measureKeys(WireReader reader, long[] textBytes) {
-    keys.measureText(reader, textBytes, keyTypes);
-  }
-
-  void measureValues(WireReader reader, long[] textBytes) {
-    for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index].measureText(reader, textBytes, aggregates.get(index).type());
-    }
   }
 
   void validateValues(WireReader reader, int groupCount) {

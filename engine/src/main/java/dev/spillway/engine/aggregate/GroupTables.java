@@ -9,8 +9,6 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -27,14 +25,6 @@ public final class GroupTables {
 
   /** Each key owner's result of the latest {@link #addKeys}. */
   private final int[][] rowGroupsByView;
-
-  /**
-   * The state of one view in a partial.
-   *
-   * @param byteCount includes shared keys, because each view has its own copy after the split
-   * @param maxTextBytes the JSON length of the strings of the largest group
-   */
-  public record SectionSize(int groupCount, long byteCount, long maxTextBytes) {}
 
   public GroupTables(TablePlan plan) {
     List<ViewDefinition> views = plan.views();
@@ -125,29 +115,6 @@ public final class GroupTables {
       }
       tables[index].validateValues(reader, groupCount);
     }
-  }
-
-  /** Measures the views' sections of a valid partial. */
-  public List<SectionSize> measureSections(List<ByteBuffer> sections) {
-    List<SectionSize> sizes = new ArrayList<>();
-    long[][] keyTextBytesByView = new long[tables.length][];
-    long[] keyBytesByView = new long[tables.length];
-    for (int index = 0; index < tables.length; index++) {
-      WireReader reader = new WireReader(sections.get(index));
-      int groupCount = readGroupCount(reader, index);
-      reader.readBuffer(); // The empty groups.
-      if (isKeyOwner(index)) {
-        keyBytesByView[index] = reader.remaining();
-        keyTextBytesByView[index] = new long[groupCount];
-        tables[index].measureKeys(reader, keyTextBytesByView[index]);
-        keyBytesByView[index] -= reader.remaining();
-      }
-      long byteCount = keyBytesByView[keyOwnerByView[index]] + reader.remaining();
-      long[] textBytes = keyTextBytesByView[keyOwnerByView[index]].clone();
-      tables[index].measureValues(reader, textBytes);
-      sizes.add(new SectionSize(groupCount, byteCount, Arrays.stream(textBytes).max().orElse(0)));
-    }
-    return sizes;
   }
 
   /** Without keys and aggregates, a section can have fewer bytes than groups. */

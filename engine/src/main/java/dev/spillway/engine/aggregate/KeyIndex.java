@@ -19,9 +19,6 @@ import java.util.List;
 public interface KeyIndex {
   long SLOT_SEED = Bytes.mixBits(System.nanoTime());
 
-  /** A key's share of a full index, without the bytes of its {@link KeyEncoding}. */
-  int MAX_BYTES_PER_KEY = 24;
-
   /** {@code distributionKeys} are the indexes of the keys that select a group's result group. */
   static KeyIndex create(List<DataType> types, List<Integer> distributionKeys) {
     boolean fitsLong =
@@ -53,11 +50,6 @@ public interface KeyIndex {
 
   /** Reads {@code groupCount} keys of {@code types}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, List<DataType> types);
-
-  /** Reads valid keys, and adds the JSON length of each one's strings to {@code textBytes}. */
-  default void measureText(WireReader reader, long[] textBytes, List<DataType> types) {
-    validate(reader, textBytes.length, types);
-  }
 
   /** Loads the keys of {@code count} groups from index {@code start} into rows from 0. */
   void load(int[] groups, int start, int count, ValueVector[] keys);

@@ -30,15 +30,6 @@ final class KeyValidator {
     }
   }
 
-  /** Returns at least the length of the strings of {@code key} as JSON text. */
-  static long countTextBytes(ByteBuffer key) {
-    long byteCount = 0;
-    for (int position = key.position(); position < key.limit(); position++) {
-      byteCount += JsonOutput.countEscapedBytes((byte) (key.get(position) - 1));
-    }
-    return byteCount;
-  }
-
   /** Throws {@link FormatException} unless {@code key} is exactly one value of each type. */
   void validate(ByteBuffer key) {
     int length = key.remaining();

@@ -2,6 +2,9 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
+import dev.spillway.engine.spill.Run;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,69 +12,78 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Supplier;
 
 /**
  * The groups of a view as runs of blocks in key order, which need not be in memory. A key can be in
  * several runs. They are read as consecutive key ranges, with one block of each run in memory.
  */
 public final class SortedRuns {
-  private static final int BLOCKS_PER_RANGE = 128;
   private static final int NO_GROUP = -1;
 
   private final ViewDefinition view;
   private final int blockBytes;
-  private final List<List<Supplier<ByteBuffer>>> runs = new ArrayList<>();
+  private List<Run> runs = List.of();
 
   /** The {@code groups} of {@code table} are in key order, and have all their input. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Range(GroupTable table, int[] groups) {}
+  public record Range(GroupTable table, int[] groups) {
+    /** Returns the groups in order, as arguments of {@link GroupTable#merge}. */
+    private Iterator<ByteBuffer> encodeBlocks(int blockBytes) {
+      return Iterators.transform(
+          table.sliceGroups(groups, blockBytes).iterator(), table::encodeGroups);
+    }
+  }
 
   public SortedRuns(ViewDefinition view, int blockBytes) {
     this.view = view;
     this.blockBytes = blockBytes;
   }
 
-  /** Adds {@code table} as a run, unless {@code store} throws. That returns a block's reader. */
-  public void addStoredRun(GroupTable table, Function<ByteBuffer, Supplier<ByteBuffer>> store) {
-    addRun(table, groups -> store.apply(table.encodeGroups(groups)));
-  }
-
-  /** Adds {@code table} as a run that stays in memory. It must not change afterwards. */
-  public void addRetainedRun(GroupTable table) {
-    addRun(table, groups -> () -> table.encodeGroups(groups));
-  }
-
-  private void addRun(GroupTable table, Function<int[], Supplier<ByteBuffer>> createBlock) {
+  /** Stores the groups of {@code table} as a run. */
+  public void addRun(GroupTable table, BlockStore store) {
     int[] groups = table.listGroups();
     if (groups.length > 0) {
       table.sortGroups(groups);
-      runs.add(table.sliceGroups(groups, blockBytes).stream().map(createBlock).toList());
+      runs = new Run(new Range(table, groups).encodeBlocks(blockBytes), store).appendTo(runs);
     }
+  }
+
+  /** Merges runs until {@link #readRanges} needs little memory. */
+  public void limitFanIn(BlockStore store) {
+    runs =
+        Run.limitFanIn(
+            runs,
+            store,
+            inputs ->
+                Iterators.flatten(
+                    new RangeReader(inputs), range -> range.encodeBlocks(blockBytes)));
   }
 
   /** Returns all groups, in ranges that are not empty. */
   public Iterator<Range> readRanges() {
-    return new RangeReader();
+    return new RangeReader(runs);
   }
 
   private static final class Cursor {
-    final Iterator<Supplier<ByteBuffer>> blocks;
+    final Iterator<ByteBuffer> blocks;
 
     /** The highest group that was read from this run, unless a returned range has it. */
     int lastGroup = NO_GROUP;
 
-    Cursor(List<Supplier<ByteBuffer>> run) {
-      blocks = run.iterator();
+    Cursor(Run run) {
+      blocks = run.readBlocks();
     }
   }
 
   private final class RangeReader implements Iterator<Range> {
     /** The runs that have unread blocks. No key up to the lowest of their last groups is unread. */
-    private final List<Cursor> cursors = new ArrayList<>(runs.stream().map(Cursor::new).toList());
+    private final List<Cursor> cursors;
 
     private GroupTable table = new GroupTable(view);
+
+    RangeReader(List<Run> inputs) {
+      cursors = new ArrayList<>(inputs.stream().map(Cursor::new).toList());
+    }
 
     @Override
     public boolean hasNext() {
@@ -80,7 +92,7 @@ public final class SortedRuns {
 
     @Override
     public Range next() {
-      long maxBytes = table.getMemoryBytes() + (long) BLOCKS_PER_RANGE * blockBytes;
+      long maxBytes = table.getMemoryBytes() + (long) Run.MAX_OPEN_BLOCK_COUNT * blockBytes;
       for (Cursor cursor : List.copyOf(cursors)) {
         if (cursor.lastGroup == NO_GROUP) {
           readBlock(cursor);
@@ -109,7 +121,7 @@ public final class SortedRuns {
     }
 
     private void readBlock(Cursor cursor) {
-      int[] groups = mergeGroups(cursor.blocks.next().get());
+      int[] groups = mergeGroups(cursor.blocks.next());
       cursor.lastGroup = groups[groups.length - 1];
       if (!cursor.blocks.hasNext()) {
         cursors.remove(cursor);

@@ -1,26 +1,17 @@
 package dev.spillway.engine.batch;
 
 import dev.spillway.codec.BatchFormat;
-import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
- * Bounds the decompressed size of a record batch, in time proportional to the batch's length. A
- * large zstd batch needs only its block headers read. Not thread-safe.
+ * Bounds the decompressed size of a record batch by the headers of its codec. It never
+ * decompresses.
  */
 public final class DecompressedSize {
   /** An executor reads no more than this from one batch. */
   public static final int MAX_BYTES = Decompressor.MAX_BYTES;
-
-  /** A bound of at most this multiple of the compressed length is used without measuring. */
-  private static final int ACCEPTED_RATIO = 16;
-
-  /** Measuring stops at this multiple of the compressed length, plus one zstd block. */
-  private static final int MAX_MEASURED_RATIO = 64;
-
-  private static final int MAX_IDLE_ARENA_BYTES = 1 << 20;
 
   // The highest compression ratios that the formats can express.
 
@@ -37,36 +28,9 @@ public final class DecompressedSize {
   private static final int ZSTD_RLE_BLOCK = 1;
   private static final int ZSTD_COMPRESSED_BLOCK = 2;
 
-  private final ByteArena scratch = new ByteArena(0);
+  private DecompressedSize() {}
 
-  /**
-   * Returns at least the bytes that {@link RecordBatchReader} would read from {@code batch}.
-   *
-   * @param formatBound the result of {@link #readFormatBound}
-   */
-  public long computeUpperBound(ByteBuffer batch, long formatBound) {
-    int length = batch.remaining() - BatchFormat.HEADER_BYTES;
-    if (length <= 0
-        || readCodec(batch) == BatchFormat.CODEC_SNAPPY
-        || formatBound <= (long) ACCEPTED_RATIO * length) {
-      return formatBound;
-    }
-    ByteBuffer payload = slicePayload(batch);
-    int maxBytes =
-        (int) Math.min(formatBound, ZSTD_MAX_BLOCK_BYTES + (long) MAX_MEASURED_RATIO * length);
-    try {
-      ByteBuffer input = payload.hasArray() ? payload : ByteBuffer.allocate(length).put(payload);
-      Decompressor.decompress(readCodec(batch), input.rewind(), scratch, maxBytes);
-      return scratch.getSize();
-    } catch (DataException e) {
-      return formatBound;
-    } finally {
-      scratch.setSize(0);
-      scratch.shrink(MAX_IDLE_ARENA_BYTES);
-    }
-  }
-
-  /** As {@link #computeUpperBound}, but never decompresses. */
+  /** Returns at least the bytes that {@link RecordBatchReader} would read from {@code batch}. */
   public static long readFormatBound(ByteBuffer batch) {
     return batch.remaining() > BatchFormat.HEADER_BYTES
         ? Math.min(
@@ -92,11 +56,6 @@ public final class DecompressedSize {
       case BatchFormat.CODEC_LZ4 -> Lz4Frames.sumBlocks(payload) > MAX_BYTES;
       default -> true;
     };
-  }
-
-  public static boolean isZstd(ByteBuffer batch) {
-    return batch.remaining() > BatchFormat.HEADER_BYTES
-        && readCodec(batch) == BatchFormat.CODEC_ZSTD;
   }
 
   private static int readCodec(ByteBuffer batch) {

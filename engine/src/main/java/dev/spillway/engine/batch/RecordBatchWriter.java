@@ -15,7 +15,7 @@ import java.util.Arrays;
 /** Packs record values into consecutive zstd Kafka record batches, with offsets from 0. */
 public final class RecordBatchWriter {
   /** A batch ends with the record that takes it past this uncompressed size. */
-  public static final int TARGET_BATCH_BYTES = 128 << 10;
+  private static final int TARGET_BATCH_BYTES = 128 << 10;
 
   /** A longer record is compressed from its source, because two more copies might not fit. */
   private static final int MAX_COPIED_RECORD_BYTES = 2 << 20;

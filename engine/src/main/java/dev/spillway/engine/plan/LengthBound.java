@@ -11,7 +11,7 @@ import java.util.function.DoubleBinaryOperator;
 
 /**
  * The most bytes of a string expression's value: a constant, plus a multiple of the length of each
- * string input. Admission control reserves memory by it before the value is computed.
+ * string input. It decides how many rows are evaluated at once, before their values are known.
  *
  * @param factorByInput by column, group key or aggregate reference
  * @param needsCheck false if the bound holds for any input. Otherwise it is a limit, and a longer

@@ -12,15 +12,6 @@ import dev.spillway.codec.WireWriter;
  * @param isOuter whether a NULL or empty collection yields one row with a NULL element
  */
 public record Unnest(Expression recordFilter, Expression collection, boolean isOuter) {
-  /** An element is at least one digit and a separator, which bounds the rows of a record. */
-  public static final int MIN_ELEMENT_BYTES = 2;
-
-  /**
-   * The stored strings of all rows of a record may have this multiple of the bytes that {@link
-   * LengthBound} allows for the record's text. A record with more is a failure.
-   */
-  public static final int MAX_STRING_COPIES = 32;
-
   public void writeTo(WireWriter writer) {
     recordFilter.writeTo(writer);
     collection.writeTo(writer);

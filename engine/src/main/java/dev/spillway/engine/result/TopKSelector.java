@@ -97,11 +97,8 @@ final class TopKSelector {
   Ranking getRanking() {
     IntStream.Builder groups = IntStream.builder();
     IntStream.Builder rowNumbers = IntStream.builder();
-    int[] sortedPartitions = partitions.listGroups();
-    partitions.sortGroups(sortedPartitions);
-    for (int partition : sortedPartitions) {
-      Entry[] entries = heaps.get(partition).toArray(new Entry[0]);
-      Arrays.sort(entries, RANK_ORDER);
+    for (int partition : listSortedPartitions()) {
+      Entry[] entries = listSortedEntries(partition);
       for (int index = 0; index < entries.length; index++) {
         groups.add(entries[index].group);
         rowNumbers.add(index + 1);
@@ -109,6 +106,40 @@ final class TopKSelector {
     }
     return new Ranking(groups.build().toArray(), rowNumbers.build().toArray());
   }
+
+  /** As {@link #getRanking}, with keys that order the groups of several tables. */
+  List<RankedGroup> listRankedGroups() {
+    List<RankedGroup> groups = new ArrayList<>();
+    for (int partition : listSortedPartitions()) {
+      Entry[] entries = listSortedEntries(partition);
+      cursor.load(new int[] {entries[0].group}, 0);
+      sortKey.setSize(0);
+      for (ValueVector key : partitionKeys) {
+        KeyEncoding.append(sortKey, key, 0);
+      }
+      byte[] partitionKey = sortKey.toArray();
+      for (Entry entry : entries) {
+        groups.add(new RankedGroup(partitionKey, entry.sortKey, entry.group));
+      }
+    }
+    return groups;
+  }
+
+  private int[] listSortedPartitions() {
+    int[] sortedPartitions = partitions.listGroups();
+    partitions.sortGroups(sortedPartitions);
+    return sortedPartitions;
+  }
+
+  private Entry[] listSortedEntries(int partition) {
+    Entry[] entries = heaps.get(partition).toArray(new Entry[0]);
+    Arrays.sort(entries, RANK_ORDER);
+    return entries;
+  }
+
+  /** A kept group. Both keys have the order of their unsigned bytes. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record RankedGroup(byte[] partitionKey, byte[] sortKey, int group) {}
 
   /** Parallel arrays of groups and their ranks from 1. */
   static final class Ranking {

@@ -7,7 +7,6 @@ import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
-import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a view after the cut, for one window: HAVING, top-k and the output rows. An instance
@@ -67,10 +67,6 @@ public final class ViewFinalizer {
    */
   public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
 
-  /** The outcome of HAVING. {@code firstOmittedGroup} is valid if any group was omitted. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record FilteredGroups(int[] passingGroups, long omittedCount, int firstOmittedGroup) {}
-
   public ViewFinalizer(
       ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
     this.view = view;
@@ -82,19 +78,14 @@ public final class ViewFinalizer {
     failures = new RowFailures(cursor.capacity);
   }
 
-  public FilteredGroups filterGroups() {
-    int[] passingGroups = applyHaving();
-    return new FilteredGroups(passingGroups, omissions[0].count, omissions[0].firstGroup);
-  }
-
-  /** Returns the candidates of each result group. */
-  public List<Candidates> selectCandidates(KeyGroups rankingGroups) {
+  /** Returns the candidates among {@code offeredGroups}, for each result group. */
+  public List<Candidates> selectCandidates(int[] offeredGroups, KeyGroups rankingGroups) {
     resultGroups = rankingGroups;
     int resultGroupCount = resultGroups.count();
     omissions = Stream.generate(Omissions::new).limit(resultGroupCount).toArray(Omissions[]::new);
     List<IntStream.Builder> members =
         Stream.generate(IntStream::builder).limit(resultGroupCount).toList();
-    for (int group : rankGroups(view.topK().orElseThrow()).groups) {
+    for (int group : rankGroups(offeredGroups).getRanking().groups) {
       members.get(table.getResultGroup(group, resultGroups)).add(group);
     }
     List<Candidates> candidates = new ArrayList<>();
@@ -111,35 +102,86 @@ public final class ViewFinalizer {
     return candidates;
   }
 
+  /** Returns the first of {@code groups} in each top-k partition, in the order of the result. */
+  List<TopKSelector.RankedGroup> listRankedGroups(int[] groups) {
+    return rankGroups(groups).listRankedGroups();
+  }
+
   /**
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
    */
   public RowSource openRows(long unlistedOmissionCount, Partitioning rowPartitioning) {
-    partitioning = rowPartitioning;
-    partitioner = partitioning.splitsRows() ? table.createPartitioner(partitioning) : partitioner;
+    setPartitioning(rowPartitioning);
     RowEncoder encoder = new RowEncoder(view, cursor);
+    RowSource omissionRow = writer -> writeOmissions(writer, unlistedOmissionCount);
     if (view.topK().isEmpty()) {
-      int[] groups = applyHaving();
+      int[] groups = applyHaving(table.listGroups());
       table.sortGroups(groups);
       sortByPartition(groups);
-      return createRowSource(encoder, groups, () -> {}, unlistedOmissionCount);
+      return createRowSource(encoder, groups, () -> {}, omissionRow);
     }
-    Evaluator rankFilter = cursor.compiler.compileCondition(view.topK().get().filter());
-    TopKSelector.Ranking ranking = rankGroups(view.topK().get());
+    Evaluator rankFilter = compileRankFilter();
+    TopKSelector.Ranking ranking = rankGroups(table.listGroups()).getRanking();
     IntUnaryOperator getRankingIndex = sortByPartition(ranking.groups);
     Runnable filter =
-        () -> {
-          int count = cursor.rows.count;
-          for (int row = 0; row < count; row++) {
-            cursor.rowNumbers.setRaw(
-                row, ranking.rowNumbers[getRankingIndex.applyAsInt(loadedStart + row)]);
-          }
-          filterRows(rankFilter, "WHERE");
-          if (!needsReload) {
-            recordOmissions(ranking.groups, loadedStart, count);
-          }
-        };
-    return createRowSource(encoder, ranking.groups, filter, unlistedOmissionCount);
+        () ->
+            applyRankFilter(
+                rankFilter,
+                ranking.groups,
+                index -> ranking.rowNumbers[getRankingIndex.applyAsInt(index)]);
+    return createRowSource(encoder, ranking.groups, filter, omissionRow);
+  }
+
+  /**
+   * Returns the rows of {@code groups} in that order, without a row for the omissions.
+   *
+   * @param rowNumberByGroup the ranks of a top-k, whose groups have passed HAVING; otherwise null
+   * @param previousPartition the partition of the rows that the writer has from earlier ranges
+   */
+  RowSource openRangeRows(
+      int[] groups,
+      int @Nullable [] rowNumberByGroup,
+      Partitioning rowPartitioning,
+      int previousPartition) {
+    setPartitioning(rowPartitioning);
+    writtenPartition = previousPartition;
+    RowEncoder encoder = new RowEncoder(view, cursor);
+    if (rowNumberByGroup == null) {
+      return createRowSource(encoder, applyHaving(groups), () -> {}, _ -> true);
+    }
+    Evaluator rankFilter = compileRankFilter();
+    Runnable filter =
+        () -> applyRankFilter(rankFilter, groups, index -> rowNumberByGroup[groups[index]]);
+    return createRowSource(encoder, groups, filter, _ -> true);
+  }
+
+  /** Adds the groups that this instance has omitted to {@code total}. */
+  void addOmissionsTo(OmittedGroups total) {
+    Omissions own = omissions[0];
+    if (own.count > 0) {
+      total.addGroups(own.count, table.encodeGroups(new int[] {own.firstGroup}), own.firstReason);
+    }
+  }
+
+  private void setPartitioning(Partitioning rowPartitioning) {
+    partitioning = rowPartitioning;
+    partitioner = partitioning.splitsRows() ? table.createPartitioner(partitioning) : partitioner;
+  }
+
+  private Evaluator compileRankFilter() {
+    return cursor.compiler.compileCondition(view.topK().orElseThrow().filter());
+  }
+
+  /** Narrows the loaded rows. {@code getRowNumber} takes an index of {@code groups}. */
+  private void applyRankFilter(Evaluator rankFilter, int[] groups, IntUnaryOperator getRowNumber) {
+    int count = cursor.rows.count;
+    for (int row = 0; row < count; row++) {
+      cursor.rowNumbers.setRaw(row, getRowNumber.applyAsInt(loadedStart + row));
+    }
+    filterRows(rankFilter, "WHERE");
+    if (!needsReload) {
+      recordOmissions(groups, loadedStart, count);
+    }
   }
 
   /** Sorts stably and in place, and returns the previous index of each new one. */
@@ -165,9 +207,8 @@ public final class ViewFinalizer {
     return partition == writtenPartition;
   }
 
-  /** Returns the groups that pass HAVING. It reads the table in memory order. */
-  private int[] applyHaving() {
-    int[] groups = table.listGroups();
+  /** Returns those of {@code groups} that pass HAVING, in order. It overwrites the argument. */
+  private int[] applyHaving(int[] groups) {
     if (view.having().equals(Expression.Literal.TRUE)) {
       return groups;
     }
@@ -184,9 +225,11 @@ public final class ViewFinalizer {
     return Arrays.copyOf(groups, passedCount);
   }
 
-  /** {@code filter} narrows the cursor's rows after each load of {@code groups}. */
+  /**
+   * {@code filter} narrows the rows of each load of {@code groups}. {@code suffix} follows them.
+   */
   private RowSource createRowSource(
-      RowEncoder encoder, int[] groups, Runnable filter, long unlistedOmissionCount) {
+      RowEncoder encoder, int[] groups, Runnable filter, RowSource suffix) {
     RowSource rows =
         writer -> {
           if (needsReload) {
@@ -201,7 +244,7 @@ public final class ViewFinalizer {
                   !partitioning.splitsRows()
                       || canAppendGroup(writer, groups[loadedStart + row]))) {
             if (evaluatedGroupCount == groups.length) {
-              return writeOmissions(writer, unlistedOmissionCount);
+              return suffix.writeRows(writer);
             }
             if (writer.isFull() && cursor.capacity == 1 && view.topK().isEmpty()) {
               // The next row would be evaluated twice.
@@ -221,8 +264,7 @@ public final class ViewFinalizer {
         if (rows.writeRows(writer)) {
           return true;
         }
-        // Any number of results can wait between two chunks, and admission reserves no rows for
-        // them.
+        // Any number of results can wait between two chunks, so none of them may hold large rows.
         needsReload = cursor.releaseLargeRows() && encoder.hasUnwrittenRows();
         encoder.releaseBuffers();
         return false;
@@ -243,20 +285,20 @@ public final class ViewFinalizer {
     if (writer.isFull()) {
       return false;
     }
-    writeOmissionRow(writer, omissions[0].count + unlistedOmissionCount);
+    Omissions own = omissions[0];
+    writeOmissionRow(writer, own.count + unlistedOmissionCount, own.firstGroup, own.firstReason);
     return true;
   }
 
-  private TopKSelector.Ranking rankGroups(TopK topK) {
-    TopKSelector selector = new TopKSelector(topK, cursor);
-    int[] groups = table.listGroups();
+  private TopKSelector rankGroups(int[] groups) {
+    TopKSelector selector = new TopKSelector(view.topK().orElseThrow(), cursor);
     for (int start = 0; start < groups.length; start += cursor.capacity) {
       int count = cursor.load(groups, start);
       filterRows(having, "HAVING");
       selector.addRows(groups, start, failures);
       recordOmissions(groups, start, count);
     }
-    return selector.getRanking();
+    return selector;
   }
 
   private void filterRows(Evaluator condition, String clause) {
@@ -280,16 +322,16 @@ public final class ViewFinalizer {
     }
   }
 
-  private void writeOmissionRow(RecordBatchWriter writer, long groupCount) {
+  void writeOmissionRow(RecordBatchWriter writer, long groupCount, int firstGroup, String reason) {
     ByteArena text = new ByteArena(256);
     JsonOutput.appendSyntax(text, "{\"window_start\":");
     JsonOutput.appendTimestamp(text, windowStart);
     JsonOutput.appendSyntax(text, ",\"window_end\":");
     JsonOutput.appendTimestamp(text, windowEnd);
     JsonOutput.appendSyntax(text, ",\"_error\":");
-    JsonOutput.appendString(text, omissions[0].firstReason);
+    JsonOutput.appendString(text, reason);
     JsonOutput.appendSyntax(text, ",\"_omitted_group_count\":" + groupCount + ",\"_first_key\":[");
-    cursor.load(new int[] {omissions[0].firstGroup}, 0);
+    cursor.load(new int[] {firstGroup}, 0);
     for (int index = 0; index < cursor.keys.length; index++) {
       JsonOutput.appendSyntax(text, index == 0 ? "" : ",");
       JsonOutput.appendValue(text, cursor.keys[index], 0);

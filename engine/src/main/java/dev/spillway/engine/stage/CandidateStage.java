@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 
 /** Merges a window's panes and last units, and forwards the best groups of each key group. */
 public record CandidateStage(ViewDefinition view) implements Stage.Forwarding {
@@ -44,5 +45,15 @@ public record CandidateStage(ViewDefinition view) implements Stage.Forwarding {
   public List<ByteBuffer> forward(
       WindowMerger table, long startMillis, long endMillis, KeyGroups consumerGroups) {
     return table.selectCandidates(startMillis, endMillis, consumerGroups);
+  }
+
+  @Override
+  public void forwardRuns(
+      WindowMerger table,
+      long startMillis,
+      long endMillis,
+      KeyGroups consumerGroups,
+      ObjIntConsumer<ByteBuffer> blocks) {
+    table.drainCandidates(startMillis, endMillis, consumerGroups, blocks);
   }
 }

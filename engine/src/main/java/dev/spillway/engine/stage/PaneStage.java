@@ -5,6 +5,7 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
 import java.util.List;
 import java.util.Optional;
 
@@ -44,6 +45,10 @@ public record PaneStage(ViewDefinition view) implements Stage.Committing {
   public List<Expression> listFinalExpressions() {
     return List.of();
   }
+
+  /** A pane is not ranked, so its runs stay in key order. */
+  @Override
+  public void sortRuns(WindowMerger table, long startMillis, long endMillis, BlockStore store) {}
 
   @Override
   public ResultEncoder finish(

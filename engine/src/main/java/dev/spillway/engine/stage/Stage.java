@@ -7,9 +7,11 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 
 /**
  * One round of merges of a window or pane. There is one merge for each of the stage's groups.
@@ -54,6 +56,11 @@ public sealed interface Stage {
       return table.finish(startMillis, endMillis, partitioning);
     }
 
+    /** Comes before {@link #finish} if {@code table} has spilled. It may write further runs. */
+    default void sortRuns(WindowMerger table, long startMillis, long endMillis, BlockStore store) {
+      table.rankRuns(startMillis, endMillis, store);
+    }
+
     /** Returns whether the interval can be complete without a result whose input has no rows. */
     default boolean isEmptyResultOptional() {
       return false;
@@ -68,6 +75,17 @@ public sealed interface Stage {
     /** Ends the merge, and returns one contribution for each of {@code consumerGroups}. */
     List<ByteBuffer> forward(
         WindowMerger table, long startMillis, long endMillis, KeyGroups consumerGroups);
+
+    /**
+     * Comes before {@link #forward} if {@code table} has spilled. Passes the output of the spilled
+     * state to {@code blocks}, as further rows of the contribution to a consumer group.
+     */
+    void forwardRuns(
+        WindowMerger table,
+        long startMillis,
+        long endMillis,
+        KeyGroups consumerGroups,
+        ObjIntConsumer<ByteBuffer> blocks);
   }
 
   /** Returns the name that plans and logs show. */

@@ -15,7 +15,6 @@ import java.util.Arrays;
  */
 public final class BatchFuzzTarget {
   private static final ByteArena ARENA = new ByteArena(0);
-  private static final DecompressedSize SIZES = new DecompressedSize();
 
   private BatchFuzzTarget() {}
 
@@ -44,7 +43,7 @@ public final class BatchFuzzTarget {
   }
 
   private static String readVerdict(ByteBuffer batch, int declaredCount, int firstRecord) {
-    long maxBytes = SIZES.computeUpperBound(batch, DecompressedSize.readFormatBound(batch));
+    long maxBytes = DecompressedSize.readFormatBound(batch);
     int start = firstRecord % 7;
     ARENA.reserve(start);
     ARENA.setSize(start);

@@ -48,20 +48,16 @@ class RecordBatchTest {
   @ParameterizedTest
   @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
   void boundsTheDecompressedSize(String codec) {
-    DecompressedSize sizes = new DecompressedSize();
     for (int recordCount : new int[] {1, 50, 20_000}) {
       ByteBuffer batch = encodeBatch(codec, recordCount);
       long expectedBytes = getPayload(encodeBatch("none", recordCount)).length;
 
-      assertThat(
-              sizes.computeUpperBound(
-                  batch.asReadOnlyBuffer(), DecompressedSize.readFormatBound(batch)))
-          .isBetween(expectedBytes, Math.max(expectedBytes, 16L * batch.remaining()));
+      assertThat(DecompressedSize.readFormatBound(batch.asReadOnlyBuffer()))
+          .isGreaterThanOrEqualTo(expectedBytes);
     }
     SimpleRecord zeros = new SimpleRecord(new byte[20 << 20]);
     ByteBuffer bomb = MemoryRecords.withRecords(Compression.of(codec).build(), zeros).buffer();
-    assertThat(sizes.computeUpperBound(bomb, DecompressedSize.readFormatBound(bomb)))
-        .isBetween(20L << 20, 64L << 20);
+    assertThat(DecompressedSize.readFormatBound(bomb)).isBetween(20L << 20, 64L << 20);
   }
 
   @Test

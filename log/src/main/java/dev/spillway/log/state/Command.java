@@ -57,11 +57,17 @@ public sealed interface Command {
   record Readmit(int nodeId) implements Command {}
 
   /**
-   * Sequences the batches of a durable chunk, which were admitted under {@code catalogVersion}. A
-   * batch is refused if its table's plan has changed since.
+   * Sequences the batches of a durable chunk.
+   *
+   * @param catalogVersion {@link Long#MAX_VALUE}, except in entries before version 9. Their batches
+   *     were refused if their table's plan was newer, and a replay must refuse the same ones
    */
   record CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches, long catalogVersion)
-      implements Command {}
+      implements Command {
+    public CommitInput(ChunkDescriptor chunk, List<BatchDescriptor> batches) {
+      this(chunk, batches, Long.MAX_VALUE);
+    }
+  }
 
   /**
    * Stages the next chunk of a result, unless its group has a result. The last chunk commits all of

@@ -239,11 +239,6 @@ public final class ResultIndex {
     return budget.computeTotalBytes(settings, membership);
   }
 
-  /** Returns the disk size that a majority of the members have at least. */
-  public long computeMajorityDiskBytes(Membership membership) {
-    return budget.computeMajorityDiskBytes(membership);
-  }
-
   /** Returns the size up to which {@code history} can grow if the others keep theirs. */
   public long computeLimitBytes(long totalBytes, int streamId, ResultHistory history) {
     return computeFairBytes(

@@ -86,16 +86,6 @@ final class RetentionBudget {
         .orElseThrow();
   }
 
-  /** A member that has not reported its size counts as unlimited. */
-  long computeMajorityDiskBytes(Membership membership) {
-    long[] byteCounts =
-        membership.getMembers().stream()
-            .mapToLong(member -> diskBytesByNodeId.getOrDefault(member.nodeId(), Long.MAX_VALUE))
-            .sorted()
-            .toArray();
-    return byteCounts.length == 0 ? Long.MAX_VALUE : byteCounts[(byteCounts.length - 1) / 2];
-  }
-
   private static long computeEvenBytes(long minDiskBytes, int nodeCount) {
     return minDiskBytes / DISK_DIVISOR / Math.min(nodeCount, ChunkTable.REPLICA_COUNT) * nodeCount;
   }

@@ -37,7 +37,6 @@ public final class ChunkStore {
   private final SegmentCleaner resultCleaner;
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
   private final ChunkCache resultCache = new ChunkCache(24 << 20);
-  private long expectedResultBytes;
   private long freeBytes;
 
   /** The size of all writes, and of those that {@link #freeBytes} reflects. */
@@ -99,11 +98,6 @@ public final class ChunkStore {
   /** Returns the latest measurement. */
   public long getFreeBytes() {
     return freeBytes;
-  }
-
-  /** Keeps {@code byteCount} free for results, in addition to the configured reserve. */
-  public void reserveResultBytes(long byteCount) {
-    expectedResultBytes = byteCount;
   }
 
   /** Returns whether the chunk is durable here with {@code checksum}, and no read has failed. */
@@ -201,7 +195,7 @@ public final class ChunkStore {
     this.freeBytes = freeBytes;
     long sinceMillis = environment.clock().getMonotonicMillis() - FAILURE_MEMORY_MILLIS;
     boolean wasFull = isFull;
-    long reservedBytes = config.reservedDiskBytes() + expectedResultBytes;
+    long reservedBytes = config.reservedDiskBytes();
     isFull =
         freeBytes + input.getSpareBytes() + results.getSpareBytes() < reservedBytes
             || input.hasFailedSince(sinceMillis)

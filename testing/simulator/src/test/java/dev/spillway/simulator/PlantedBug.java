@@ -89,7 +89,7 @@ enum PlantedBug {
 
   /** Each table is charged with the keys and memory of all tables. */
   SHARED_TABLE_LIMITS(
-      "dataflow.admission.MemoryUsage",
+      "dataflow.memory.MemoryUsage",
       "getSize",
       prepend(PlantedBug::returnTotalSize),
       "IsolatedRefusal"),

@@ -121,7 +121,8 @@ public final class WorkerStartUpBenchmark {
       double[] cpuNanos = new double[TASK_COUNT];
       for (int index = 0; index < TASK_COUNT; index++) {
         startMillis[index] = getMillisSince(spawnNanos);
-        worker.send(new RouterMessage.RunTask(1, 1, 10_000, false, tasks.get(index)).encode());
+        worker.send(
+            new RouterMessage.RunTask(1, 1, 10_000, false, 1 << 24, tasks.get(index)).encode());
         cpuNanos[index] = (double) ((WorkerMessage.TaskCompleted) awaitMessage()).costNanos();
       }
       double finalNanos = getMedian(Arrays.stream(cpuNanos).skip(TASK_COUNT * 3 / 4));

@@ -59,9 +59,15 @@ public sealed interface RouterMessage {
    * @param timeoutMillis the duration of one UDF call after which the executor reports a hang and
    *     exits
    * @param isIsolated whether the task is suspected of ending executors; its start is confirmed
+   * @param maxPartialBytes the executor declines the task if its partial would be larger
    */
   record RunTask(
-      long taskId, int planId, int timeoutMillis, boolean isIsolated, List<BatchRange> ranges)
+      long taskId,
+      int planId,
+      int timeoutMillis,
+      boolean isIsolated,
+      int maxPartialBytes,
+      List<BatchRange> ranges)
       implements RouterMessage {
     private static final int TAG = 3;
 
@@ -74,7 +80,7 @@ public sealed interface RouterMessage {
       List<ByteBuffer> parts = new ArrayList<>(1 + ranges.size());
       WireWriter header = new WireWriter(32 + 24 * ranges.size()).writeByte(TAG);
       header.writeVarLong(taskId).writeVarInt(planId).writeVarInt(timeoutMillis);
-      header.writeBoolean(isIsolated).writeVarInt(ranges.size());
+      header.writeBoolean(isIsolated).writeVarInt(maxPartialBytes).writeVarInt(ranges.size());
       WireWriter descriptors = new WireWriter(24 * ranges.size());
       for (int index = 0; index < ranges.size(); index++) {
         BatchRange range = ranges.get(index);
@@ -134,6 +140,7 @@ public sealed interface RouterMessage {
       int planId = reader.readVarInt();
       int timeoutMillis = reader.readVarInt();
       boolean isIsolated = reader.readBoolean();
+      int maxPartialBytes = reader.readVarInt();
       int rangeCount = reader.readCount();
       WireReader descriptors = new WireReader(reader.readBuffer());
       List<BatchRange> ranges = new ArrayList<>(rangeCount);
@@ -144,7 +151,7 @@ public sealed interface RouterMessage {
                 : reader.readRaw(descriptors.readVarInt());
         ranges.add(readRange(descriptors, batch));
       }
-      return new RunTask(taskId, planId, timeoutMillis, isIsolated, ranges);
+      return new RunTask(taskId, planId, timeoutMillis, isIsolated, maxPartialBytes, ranges);
     }
   }
 

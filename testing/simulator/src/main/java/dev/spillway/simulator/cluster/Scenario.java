@@ -34,6 +34,9 @@ public record Scenario(
     int loadMillis,
     LogConfig.Timing timing,
     Schema schema) {
+  /** Limits of the memory pool: every table is spilled, the larger ones are, or none is. */
+  private static final List<Long> SPILL_BYTE_COUNTS = List.of(1_000L, 20_000L, 1L << 30, 1L << 30);
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -158,7 +161,7 @@ public record Scenario(
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
             pick(new SplittableRandom(~seed).split(), List.of(200L, 4000L, 1L << 30, 1L << 30)),
-            /* spillBytes= */ 1L << 30,
+            pick(new SplittableRandom(~seed + 1).split(), SPILL_BYTE_COUNTS),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
             // A separate generator, so that the regression seeds keep their other choices.
             pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),

@@ -6,7 +6,6 @@ import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputChunk;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -38,11 +37,6 @@ final class RecordingJobRunner implements JobRunner, Job {
   @Override
   public void addChunk(InputChunk chunk) {
     startedChunks.add(chunk);
-  }
-
-  @Override
-  public void addUnstoredChunk(InputChunk chunk, ByteBuffer content) {
-    throw new AssertionError("a speculative chunk is in the log");
   }
 
   @Override

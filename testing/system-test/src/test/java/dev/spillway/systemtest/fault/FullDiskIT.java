@@ -13,13 +13,19 @@ import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks that another program fills: into the reserve, and to the last byte. */
 class FullDiskIT {
   private static final long DISK_BYTES = 128 << 20;
   private static final long RESERVED_BYTES = 64 << 20;
+
+  /** The result of this many rows of {@link WideView} is larger than {@link #DISK_BYTES}. */
+  private static final int LARGE_ROW_COUNT = 8_000;
+
   private static final String CAUSE = "disks are full";
-  private static final String DISK_REMEDY = "send smaller batches or add disk space";
+  private static final String RESULT_CAUSE = "the results of wide wait for disk space";
 
   @SuppressWarnings("InlineFormatString") // too long to read inside the call
   private static final String LARGE_STATEMENT =
@@ -106,34 +112,62 @@ class FullDiskIT {
   }
 
   /** The ingesting node has space for the result, but a commit needs two copies. */
-  @Test
-  void aBatchWhoseResultFitsOnlyOneDiskIsRefused() throws Exception {
-    try (FaultRun run = new FaultRun(directory, 3)) {
-      startWithTwoSmallDisks(run, DISK_BYTES);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aResultThatFitsOnlyOneDiskWaitsAndRefusesOnlyItsTable(boolean isViewDropped)
+      throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3);
+        ProbeTable probes = new ProbeTable(run, 1)) {
+      startWithTwoSmallDisks(run, 8 * DISK_BYTES);
 
       run.awaitValue(
-          "a permanent rejection that names the disk space",
-          () -> sendWideBatch(run, 8_000, 413, 429, 503),
-          response -> response.statusCode() == 413 && response.body().contains(DISK_REMEDY));
+          "an acknowledgement",
+          () -> sendWideBatch(run, LARGE_ROW_COUNT, 200, 503),
+          response -> response.statusCode() == 200);
+      run.awaitValue(
+          "a retriable refusal that names the view and the disk space",
+          () -> sendWideBatch(run, 1, 200, 429, 503),
+          response -> response.statusCode() == 429 && response.body().contains(RESULT_CAUSE));
+      for (int count = 0; count < 10; count++) {
+        HttpResponse<String> response = probes.sendRecords(count % 3, 1, 0);
+        assertThat(response.statusCode()).as(response.body()).isNotEqualTo(429);
+      }
+      probes.assertOnlyAcknowledgedAreCounted();
 
-      WideView.publishWindow(run, 20, WideView::createRandomContent);
+      if (isViewDropped) {
+        run.getCluster().executeSql(0, "DROP VIEW wide");
+        run.awaitValue(
+            "an acknowledgement",
+            () -> sendWideBatch(run, 1, 200, 429, 503),
+            response -> response.statusCode() == 200);
+      } else {
+        freeDisks();
+        WideView.awaitReceipt(run, LARGE_ROW_COUNT);
+      }
       run.assertExact();
     }
   }
 
+  /** The disks are above the reserve, and below what temporary files must leave free. */
   @Test
-  void aBatchWhoseResultFitsOnlyEmptyDisksIsRefusedUntilTheyAreFreed() throws Exception {
-    try (FaultRun run = new FaultRun(directory, 3)) {
-      startWithTwoSmallDisks(run, 4 * DISK_BYTES);
+  void stateThatFitsNeitherMemoryNorDiskIsRefused() throws Exception {
+    try (FaultRun run = new FaultRun(directory, 3);
+        ProbeTable probes = new ProbeTable(run, 3)) {
+      run.getCluster().setSetting("limits.max-memory-bytes", "4 MiB");
+      mountDisksAndStart(run);
+      fillDisks(RESERVED_BYTES * 23 / 16);
 
-      run.awaitValue(
-          "a retriable refusal that names the disk space",
-          () -> sendWideBatch(run, 600, 429, 503),
-          response -> response.body().contains(DISK_REMEDY));
-      WideView.publishWindow(run, 20, WideView::createRandomContent);
+      probes.awaitHttpRefusal("memory limit", () -> probes.sendRecords(0, 100, 50_000));
+      probes.awaitKafkaRefusal(
+          "memory limit",
+          () -> {
+            probes.sendRecords(0, 100, 50_000);
+            return probes.sendKafkaRecord();
+          });
+      run.awaitResults("a table whose state cannot be spilled");
 
       freeDisks();
-      WideView.publishWindow(run, 600, WideView::createRandomContent);
+      probes.assertOnlyAcknowledgedAreCounted();
       run.assertExact();
     }
   }

@@ -92,7 +92,8 @@ class OverloadIT {
   }
 
   @Test
-  void aWindowWithTooManyKeysOrBytesIsRefusedUntilItEnds() throws Exception {
+  void aWindowWithTooManyKeysIsRefusedUntilItEndsAndOneWithTooManyBytesIsSpilled()
+      throws Exception {
     try (FaultRun run = new FaultRun(directory, NODE_COUNT);
         ProbeTable probes = new ProbeTable(run, 3)) {
       run.getCluster().setSetting("limits.max-keys-per-window", 2_000);
@@ -101,7 +102,13 @@ class OverloadIT {
 
       assertRefused(probes, "limit of 2000 keys", 2_500, 0);
       run.awaitResults("too many keys");
-      assertRefused(probes, "memory limit", 100, 50_000);
+      run.awaitValue(
+          "spilled state",
+          () -> {
+            probes.sendRecords(0, 100, 50_000);
+            return run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body();
+          },
+          text -> !text.contains("spillway_merge_spilled_bytes_total 0.0"));
       run.awaitResults("too many bytes");
 
       probes.assertOnlyAcknowledgedAreCounted();

@@ -80,6 +80,14 @@ final class WideView {
         .POST(HttpRequest.BodyPublishers.ofString(events));
   }
 
+  /** Waits for a window with {@code rowCount} rows. */
+  static void awaitReceipt(FaultRun run, int rowCount) {
+    run.awaitValue(
+        "a receipt for " + rowCount + " rows",
+        () -> run.getCluster().getJson(0, "/v1/receipts?limit=1000").path("rows"),
+        receipts -> receipts.findValuesAsText("row_count").contains(String.valueOf(rowCount)));
+  }
+
   /** Sends one batch, waits for the receipt of its window, and returns the window's path. */
   static String publishWindow(FaultRun run, int rowCount, IntFunction<String> content)
       throws IOException {
@@ -87,10 +95,7 @@ final class WideView {
     HttpResponse<String> acknowledgement =
         cluster.sendWithRetries(createRequest(cluster, rowCount, content));
     assertThat(acknowledgement.statusCode()).as(acknowledgement.body()).isEqualTo(200);
-    run.awaitValue(
-        "a receipt for " + rowCount + " rows",
-        () -> cluster.getJson(0, "/v1/receipts?limit=1000").path("rows"),
-        receipts -> receipts.findValuesAsText("row_count").contains(String.valueOf(rowCount)));
+    awaitReceipt(run, rowCount);
     return "/v1/views/wide/windows?max_windows=1&from="
         + new ObjectMapper().readTree(acknowledgement.body()).path("arrival_time").asText();
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.systemtest.UdfJar;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -35,7 +37,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Producers send more window state than fits a node's 384 MiB heap, under the default limits. */
+/** Producers send more window state than fits a node's 384 MiB heap. All of it is published. */
+@SuppressWarnings("InlineFormatString") // The scripts are too long to read inside their calls.
 class WindowMemoryIT {
   private static final String VIEW = "by_content";
   private static final String SCRIPT =
@@ -52,6 +55,31 @@ class WindowMemoryIT {
       FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' MINUTE))
       GROUP BY window_start, window_end, id, content
       """;
+  private static final String TOP_K_SCRIPT =
+      """
+      CREATE TABLE documents (id INT, content STRING, arrival AS PROCTIME());
+      CREATE VIEW by_content AS SELECT * FROM (
+        SELECT *, ROW_NUMBER() OVER (
+          PARTITION BY window_start, window_end, id ORDER BY sum_0 DESC) AS row_rank
+        FROM (
+          SELECT window_start, window_end, id, content, %s
+          FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+          GROUP BY window_start, window_end, id, content))
+      WHERE row_rank <= 2;
+      """;
+  private static final String FAILING_VIEW =
+      """
+      CREATE VIEW failing_%1$d AS SELECT window_start, SUM(%1$d / id) AS total
+      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      GROUP BY window_start, window_end;
+      """;
+  private static final String MAXIMUM_VIEW =
+      """
+      CREATE VIEW maximum_%1$d AS SELECT window_start, CHAR_LENGTH(MAX(content)) AS content_length
+      FROM TABLE(TUMBLE(TABLE documents, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
+      WHERE id <> %1$d + 1 GROUP BY window_start, window_end;
+      """;
+  private static final String SPILLED_BYTES = "spillway_merge_spilled_bytes_total";
   private static final int BATCH_BYTES = 16 << 10;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -70,34 +98,21 @@ class WindowMemoryIT {
 
   @ParameterizedTest(name = "{0} keys with {1} repeated and {2} random bytes")
   @CsvSource({"15000, 0, 7500", "40000, 10000, 0"})
-  void longKeysAreRefusedInsteadOfExhaustingTheHeap(
+  void longKeysAreSpilledInsteadOfExhaustingTheHeap(
       int recordCount, int repeatedLength, int randomLength) throws Exception {
+    // A slow machine may not fill a window of 2 s, so a longer one holds the keys too.
     startCluster(SCRIPT.formatted(2, "content", "") + MINUTE_VIEW, BATCH_BYTES);
-    Supplier<String> contents = () -> "x".repeat(repeatedLength) + createRandomText(randomLength);
 
-    // A slow machine may not fill a window of 2 s, so a longer one forces the first refusal.
-    AtomicInteger sentCount = new AtomicInteger(recordCount);
-    List<Future<?>> pendingSends = new ArrayList<>();
-    run.awaitValue(
-        "a refusal",
-        () -> {
-          pendingSends.removeIf(Future::isDone);
-          while (pendingSends.size() < 200) {
-            pendingSends.add(sendDocument(sentCount.getAndIncrement(), contents.get()));
-          }
-          return run.getCluster().send(run.getCluster().createRequest(0, "/v1/status")).body();
-        },
-        status -> status.contains("exceed the memory limit") && getRetryCount() > 0);
-    run.getCluster().executeSql(0, "DROP VIEW by_minute");
+    sendDocuments(recordCount, () -> "x".repeat(repeatedLength) + createRandomText(randomLength));
 
-    sendDocuments(recordCount, contents);
-    awaitRows(sentCount.get());
+    awaitRows(recordCount);
+    run.awaitValue("spilled state", () -> readMetric(SPILLED_BYTES), byteCount -> byteCount > 0);
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {"LPAD(content, 20000, 'padding-padding-')", "LEFT(create_key(id), 20000)"})
-  void computedKeysAreReservedAtTheirDeclaredLength(String key) throws Exception {
+  void computedKeysMayBeFarLongerThanTheirEvents(String key) throws Exception {
     startCluster(SCRIPT.formatted(1, key, ""), BATCH_BYTES);
     sendDocuments(8000, () -> "");
 
@@ -114,7 +129,7 @@ class WindowMemoryIT {
   }
 
   @Test
-  void theClientSplitsABatchWhoseStateFitsNoNode() throws Exception {
+  void aKafkaBatchMayHaveMoreStateThanTheMemoryLimit() throws Exception {
     startCluster(SCRIPT.formatted(1, "content", ", REVERSE(content), LOWER(content)"), 30 << 20);
     sendDocuments(600, () -> "x".repeat(100_000));
 
@@ -122,25 +137,99 @@ class WindowMemoryIT {
   }
 
   @Test
-  void anHttpRequestWhoseStateFitsNoNodeIsRejectedWhole() throws Exception {
+  void anHttpRequestMayHaveMoreStateThanTheHeap() throws Exception {
     startCluster(SCRIPT.formatted(1, "LEFT(create_key(id), 20000)", ""), BATCH_BYTES);
 
-    HttpResponse<String> response = postDocuments(20_000);
-    assertThat(response.statusCode()).isEqualTo(413);
-    assertThat(response.body()).contains("window state", "send smaller batches");
-    assertThat(postDocuments(100).statusCode()).isEqualTo(200);
-    awaitRows(100);
-    assertThat(run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body())
-        .contains("spillway_router_lost_executors_total 0");
+    assertThat(postDocuments(20_000).statusCode()).isEqualTo(200);
+
+    awaitRows(20_000);
+    assertThat(readMetric("spillway_router_lost_executors_total")).isZero();
+  }
+
+  /** Each sum overflows a long, and the top-k keeps every group: about 450 MB. */
+  @Test
+  void theRowsOfATopKMayExceedTheHeap() throws Exception {
+    String sums =
+        IntStream.range(0, 20)
+            .mapToObj(
+                index -> "SUM(9223372036854775807 - id - %d) AS sum_%d".formatted(index, index))
+            .collect(joining(", "));
+    startCluster(TOP_K_SCRIPT.formatted(sums), BATCH_BYTES);
+    int keyCount = 150_000;
+    IntStream ids = IntStream.range(0, 2 * keyCount).map(index -> index / 2);
+
+    assertThat(postEvents("test", ids.mapToObj(id -> "{\"id\":" + id + "}")).statusCode())
+        .isEqualTo(200);
+
+    try (KafkaConsumer<String, String> consumer = createConsumer()) {
+      BitSet seenIds = new BitSet();
+      run.awaitValue(
+          "a row for each key",
+          () -> {
+            for (JsonNode row : pollRows(consumer)) {
+              int id = row.path("id").asInt();
+              assertThat(row.path("sum_19").bigIntegerValue())
+                  .isEqualTo(BigInteger.valueOf(Long.MAX_VALUE - id - 19).shiftLeft(1));
+              seenIds.set(id);
+            }
+            return seenIds.cardinality();
+          },
+          count -> count == keyCount);
+    }
+  }
+
+  /** Each of 60 views rejects each of 20 events of 500 kB, which do not compress: 450 MB. */
+  @Test
+  void theDeadLettersOfOneRequestMayExceedTheHeap() throws Exception {
+    String views =
+        IntStream.range(0, 60).mapToObj(index -> FAILING_VIEW.formatted(index)).collect(joining());
+    startCluster(SCRIPT.formatted(1, "content IS NULL", "") + views, BATCH_BYTES);
+    Stream<String> events =
+        Stream.generate(() -> "{\"id\":0,\"content\":\"" + createRandomText(375_000) + "\"}");
+
+    assertThat(postEvents("test", events.limit(20)).statusCode()).isEqualTo(200);
+
+    String path = "/v1/dead-letters?max_payload_length=0&limit=2000";
+    JsonNode rows =
+        run.awaitValue(
+            "a dead letter for each event and view",
+            () -> run.getCluster().getJson(0, path).path("rows"),
+            current -> current.size() == 60 * 20);
+    assertThat(rows.valueStream().map(row -> List.of(row.path("view"), row.path("offset"))))
+        .doesNotHaveDuplicates();
+    assertThat(readMetric(SPILLED_BYTES)).isPositive();
+  }
+
+  /** The groups of all views exceed the limit of one task, and those of each view do not. */
+  @Test
+  void aLargeEventCountsInEveryView() throws Exception {
+    String views =
+        IntStream.range(0, 12).mapToObj(index -> MAXIMUM_VIEW.formatted(index)).collect(joining());
+    startCluster(SCRIPT.formatted(1, "content IS NULL", "") + views, BATCH_BYTES);
+    String content = "x".repeat(7 << 20);
+
+    assertThat(
+            postEvents("test", Stream.of("{\"id\":0,\"content\":\"" + content + "\"}"))
+                .statusCode())
+        .isEqualTo(200);
+
+    awaitRows(1);
+    for (int index = 0; index < 12; index++) {
+      String view = "maximum_" + index;
+      run.awaitValue(
+          "the row of " + view,
+          () -> run.getCluster().getAllWindows(0, view).findValuesAsText("content_length"),
+          lengths -> lengths.equals(List.of(String.valueOf(content.length()))));
+    }
   }
 
   @Test
-  void aReplacedViewJudgesBatchesUntilItsWindowEnds() throws Exception {
-    String script = SCRIPT.formatted(60, "LEFT(create_key(id), 20000)", "");
+  void aReplacedViewTakesAnyBatchUntilItsWindowEnds() throws Exception {
+    String script = SCRIPT.formatted(10, "LEFT(create_key(id), 20000)", "");
     startCluster(script, BATCH_BYTES);
     run.awaitValue(
-        "enough of a window", () -> Instant.now().getEpochSecond() % 60, second -> second < 35);
-    assertThat(postDocuments("first", 1).statusCode()).isEqualTo(200);
+        "enough of a window", () -> Instant.now().getEpochSecond() % 10, second -> second < 3);
+    assertThat(postEvents("first", Stream.of("{\"id\":5000}")).statusCode()).isEqualTo(200);
 
     run.getCluster()
         .executeSql(
@@ -150,11 +239,12 @@ class WindowMemoryIT {
                 .replace("CREATE", "CREATE OR REPLACE")
                 .replace("20000", "1"));
 
-    assertThat(postDocuments(20_000).statusCode()).isEqualTo(413);
+    assertThat(postDocuments(5_000).statusCode()).isEqualTo(200);
+    awaitRows(5_001);
   }
 
   @Test
-  void aBatchIsAdmittedIfOnlyItsWorstCaseIsTooLarge() throws Exception {
+  void aBatchOfShortKeysWithALongLimitIsPublished() throws Exception {
     startCluster(SCRIPT.formatted(1, "LEFT(REPLACE(content, 'a', 'b'), 20000)", ""), BATCH_BYTES);
 
     assertThat(postDocuments(100_000).statusCode()).isEqualTo(200);
@@ -215,21 +305,24 @@ class WindowMemoryIT {
     return producer.send(new ProducerRecord<>("documents", event));
   }
 
-  private double getRetryCount() {
-    return producer.metrics().values().stream()
-        .filter(metric -> metric.metricName().name().equals("record-retry-total"))
-        .mapToDouble(metric -> (double) metric.metricValue())
-        .max()
+  private double readMetric(String name) throws Exception {
+    String metrics = run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body();
+    return metrics
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findFirst()
         .orElseThrow();
   }
 
   private HttpResponse<String> postDocuments(int recordCount) throws Exception {
-    return postDocuments("test", recordCount);
+    return postEvents(
+        "test", IntStream.range(0, recordCount).mapToObj(id -> "{\"id\":" + id + "}"));
   }
 
-  private HttpResponse<String> postDocuments(String producerId, int recordCount) throws Exception {
-    String body =
-        IntStream.range(0, recordCount).mapToObj(id -> "{\"id\":" + id + "}\n").collect(joining());
+  private HttpResponse<String> postEvents(String producerId, Stream<String> events)
+      throws Exception {
+    String body = events.collect(joining("\n"));
     return run.getCluster()
         .sendWithRetries(
             run.getCluster()

@@ -24,9 +24,9 @@ class KafkaRefusalIT {
 
   @TempDir private Path directory;
 
-  /** This client splits a batch only to {@code batch.size}, and so would resend it without end. */
+  /** Its state is 600 MB. The client could not split it, if a node rejected it as too large. */
   @Test
-  void javaClient3FailsABatchThatItCannotSplit() throws Exception {
+  void aBatchOfJavaClient3IsCountedWhateverItsState() throws Exception {
     String script =
         """
         CREATE TABLE events (run STRING, id INT, arrival AS PROCTIME());
@@ -43,10 +43,16 @@ class KafkaRefusalIT {
           ClientProcess.start(directory, command, EventTable.createEvents("large", 3_000))) {
         ClientProcess.Result result = producer.awaitResult();
 
-        assertThat(result.exitCode()).isOne();
-        assertThat(result.errors().lines())
-            .anyMatch(line -> line.matches("the batch could add .* lower batch.size"));
+        assertThat(result.exitCode()).as(result.errors()).isZero();
       }
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          cluster.getAllWindows(0, "padded_runs").findValuesAsText("event_count"))
+                      .hasSize(3_000)
+                      .containsOnly("1"));
     }
   }
 

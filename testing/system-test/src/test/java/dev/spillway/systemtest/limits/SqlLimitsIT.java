@@ -183,7 +183,14 @@ class SqlLimitsIT {
             defineQuery(
                 "input", joinTexts(count, ",", index -> "content AS c" + index), ",content");
     node.deployScript(TABLE + defineView("copies", query.apply(16)));
-    assertRefusal(node.sendEvents("input", createEvent("x".repeat(7 << 20))), 413, "too_large");
+    String longContent = "x".repeat(7 << 20);
+    assertThat(node.awaitRows("copies", node.sendEvents("input", createEvent(longContent))))
+        .map(
+            row ->
+                row.path("c0").asText().equals(longContent)
+                    && row.path("c15").isNull()
+                    && row.path("_error").asText().contains("the row exceeds the limit"))
+        .containsExactly(true);
 
     String content = "x".repeat(1 << 20);
     assertThat(node.awaitRows("copies", node.sendEvents("input", createEvent(content))))
