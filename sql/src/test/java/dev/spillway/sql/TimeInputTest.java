@@ -71,6 +71,7 @@ class TimeInputTest {
           TIMESTAMP | seconds | "20270131" | may be a date or an epoch number
           DATE | auto | "2027-02-29" | a date such as 2027-01-31
           DATE | auto | "2027-02-28T25:00:00" | a date such as 2027-01-31
+          DATE | seconds | "31.12.2027" | a date such as 2027-01-31
           DATE | auto | 20819 | 'timestamp-unit'
           """)
   void invalidValueIsADeadLetter(String type, String unit, String json, String expectedReason) {

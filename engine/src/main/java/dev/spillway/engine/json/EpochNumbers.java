@@ -76,14 +76,22 @@ final class EpochNumbers {
    */
   static boolean isQuotedNumber(byte[] bytes, int start, int end, EpochUnit unit) {
     int digitStart = start < end && bytes[start] == '-' ? start + 1 : start;
-    int position = digitStart;
+    int integerEnd = skipDigits(bytes, digitStart, end);
+    if (integerEnd - digitStart > COMPACT_DATE_LENGTH) {
+      return true;
+    }
+    boolean hasFraction = integerEnd < end && bytes[integerEnd] == '.';
+    return unit != EpochUnit.AUTO
+        && integerEnd > digitStart
+        && (hasFraction ? skipDigits(bytes, integerEnd + 1, end) : integerEnd) == end;
+  }
+
+  private static int skipDigits(byte[] bytes, int start, int end) {
+    int position = start;
     while (position < end && bytes[position] >= '0' && bytes[position] <= '9') {
       position++;
     }
-    return position - digitStart > COMPACT_DATE_LENGTH
-        || (unit != EpochUnit.AUTO
-            && position > digitStart
-            && (position == end || bytes[position] == '.'));
+    return position;
   }
 
   /** As {@link #convertNumber}, but refuses text that may be a date without separators. */
