@@ -32,11 +32,6 @@ public record AppendResult(
     OVERLAP,
     /** Not stored, because capacity is exhausted. Retry later. */
     REFUSED,
-    /**
-     * Not stored, and never will be: it could need too much memory or disk space. Send smaller
-     * batches.
-     */
-    TOO_LARGE,
     /** Not stored, because an earlier batch of the producer is missing. Retry after that one. */
     SEQUENCE_GAP,
     /** Not stored: an earlier batch of the producer is missing, and is not retried. */

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** The views of one table whose columns differ for a while from those of its slices. */
 final class ViewColumns {
@@ -67,13 +66,6 @@ final class ViewColumns {
     earlyVersions.replaceAll(
         version -> version.viewId == viewId ? version.endBy(endMillis) : version);
     earlyVersions.removeIf(version -> version.startMillis >= version.endMillis);
-  }
-
-  /** Returns the end of each early version, and that of the last window with earlier columns. */
-  Stream<Long> streamEndTimes() {
-    return Stream.concat(
-        earlyVersions.stream().map(EarlyVersion::endMillis),
-        openWindows.values().stream().map(OpenWindow::endMillis).max(Long::compare).stream());
   }
 
   void removeEnded(long timeMillis) {

@@ -148,13 +148,6 @@ public final class WindowTable {
         slices.stream().flatMap(slice -> slice.plan().views().stream()));
   }
 
-  /** Returns the times at which a view of a table starts, or switches to another version. */
-  Stream<Long> streamSwitchTimes(int tableId) {
-    return listOutputs().stream()
-        .filter(output -> output.readsTable(tableId))
-        .flatMap(OutputState::streamSwitchTimes);
-  }
-
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,8 +125,8 @@ class CatalogModelTest {
     acknowledgedTables.addAll(next.tables());
     SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
     for (int tableId : tables.keySet()) {
-      assertThat(InputPlans.listPlans(restored, tableId))
-          .isEqualTo(InputPlans.listPlans(sequencer.state, tableId));
+      assertThat(listNextPlans(restored, tableId))
+          .isEqualTo(listNextPlans(sequencer.state, tableId));
     }
     for (ViewDefinition view : next.views()) {
       if (!base.views().contains(view)) {
@@ -250,5 +251,18 @@ class CatalogModelTest {
           .hasSize((int) entry.acknowledgedCount());
       endMillis = entry.getEndMillis();
     }
+  }
+
+  /** Returns the plan of a slice that opens now, and at each second of the next minute. */
+  private static List<TablePlan> listNextPlans(SequencerState state, int tableId) {
+    WindowTable windowTable = state.getWindows();
+    TableInput input = Objects.requireNonNull(windowTable.findTable(tableId));
+    long firstMillis = Math.max(state.getTimeMillis(), input.getLastSliceEnd());
+    return LongStream.rangeClosed(0, 60)
+        .map(second -> firstMillis + 1000 * second)
+        .mapToObj(
+            millis -> windowTable.createSlice(tableId, input, state.getCatalog(), millis, false))
+        .map(Slice::plan)
+        .toList();
   }
 }

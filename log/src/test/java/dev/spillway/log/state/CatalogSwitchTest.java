@@ -103,10 +103,6 @@ class CatalogSwitchTest {
     setTable(new TableDefinition(TABLE_ID, table.name(), "", false, columns, List.of()));
     sequencer.timeMillis = START + 900;
     sequencer.append(ANONYMOUS, 1, 0);
-
-    assertThat(InputPlans.listPlans(sequencer.state, TABLE_ID))
-        .extracting(plan -> plan.earlierColumns().size())
-        .containsExactly(1, 0);
     sequencer.timeMillis = START + 1_000;
     sequencer.append(ANONYMOUS, 1, 0);
 

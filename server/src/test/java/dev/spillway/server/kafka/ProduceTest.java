@@ -287,31 +287,41 @@ class ProduceTest {
 
   @Test
   void producerSplitsAnOversizedBatchAsFarAsNeeded() throws Exception {
-    cluster.sequencer =
-        batch ->
-            completedFuture(
-                batch.recordCount() > 1
-                    ? AppendResult.reject(Status.TOO_LARGE, "the cause")
-                    : FakeCluster.commitAt(batch.key().sequence()));
-    try (var producer = cluster.createProducer(Map.of("linger.ms", 60_000))) {
+    cluster.sequencer = batch -> completedFuture(FakeCluster.commitAt(batch.key().sequence()));
+    String value = "x".repeat(DecompressedSize.MAX_BYTES / 16);
+    int batchBytes = 17 * value.length() + (8 << 20);
+    try (var producer =
+        cluster.createProducer(
+            Map.of(
+                "linger.ms",
+                60_000,
+                "compression.type",
+                "zstd",
+                "batch.size",
+                batchBytes,
+                "max.request.size",
+                batchBytes,
+                "buffer.memory",
+                2L * batchBytes))) {
       var acks =
-          IntStream.range(0, 16)
-              .mapToObj(_ -> producer.send(new ProducerRecord<>(TABLE, 0, null, "x".repeat(500))))
+          IntStream.range(0, 17)
+              .mapToObj(_ -> producer.send(new ProducerRecord<>(TABLE, 0, null, value)))
               .toList();
       producer.flush();
       for (int index = 0; index < acks.size(); index++) {
         assertThat(acks.get(index).get().offset()).isEqualTo(index);
       }
     }
-    assertThat(cluster.appends).map(append -> append.batch().recordCount()).startsWith(16, 16);
+    assertThat(cluster.appends).hasSizeGreaterThan(1);
   }
 
   @Test
   void thirdAttemptOfAnOversizedBatchGetsAFinalError() throws Exception {
-    cluster.sequencer = _ -> completedFuture(AppendResult.reject(Status.TOO_LARGE, "the cause"));
+    var oversizedRecord = new SimpleRecord(new byte[DecompressedSize.MAX_BYTES]);
     var request =
         createProduce(
-            createBatch(0, 0, 1, "a"),
+            MemoryRecords.withIdempotentRecords(
+                Compression.zstd().build(), 7, (short) 0, 0, oversizedRecord),
             patchBatch(b -> b.putInt(BatchFormat.RECORD_COUNT, 1 << 30)));
     try (var client = new RawClient(cluster.getPort(0)).negotiateVersions("apache-kafka-java")) {
       for (Errors expected :

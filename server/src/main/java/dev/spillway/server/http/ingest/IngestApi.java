@@ -164,7 +164,6 @@ public final class IngestApi {
               .withHeader(
                   HttpHeaderNames.RETRY_AFTER,
                   Long.toString(Math.max(1, Math.ceilDiv(result.retryAfterMillis(), 1000))));
-      case TOO_LARGE -> ApiException.forOversizedRequest(message).toResponse();
       case UNAVAILABLE -> {
         ApiException error = ApiException.forUnavailableNode(message);
         addRetryTime(error.getBody(), key, startMillis);

@@ -10,7 +10,11 @@ import dev.spillway.log.state.Slices;
 import dev.spillway.simulator.cluster.UnreliableFunction;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Clock;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -100,5 +104,31 @@ class ScanPlannerTest {
     assertThat(new ScanPlanner(Clock.SYSTEM).listScans(slice))
         .map(scan -> scan.plan().views().stream().map(ViewDefinition::name).toList())
         .containsExactly(List.of("one_a", "two_a"), List.of("one_b", "two_b"), List.of("cheap"));
+  }
+
+  @Test
+  void aDividedScanCoversEachOutputOnceUntilItHasOneView() {
+    String script =
+        "CREATE TABLE events (name STRING, arrival_time AS PROCTIME());"
+            + IntStream.range(0, 5)
+                .mapToObj(index -> VIEW.formatted("view_" + index, "TRUE"))
+                .collect(Collectors.joining());
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    Slice slice = Slices.createOpenSlice(plan, 0, 1000);
+    plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM);
+    Set<Integer> outputIds = planner.listScans(slice).getFirst().outputIds();
+
+    List<Integer> scanCounts = new ArrayList<>();
+    while (planner.tryDivide(slice, planner.listScans(slice).getFirst())) {
+      List<ScanPlanner.Scan> scans = planner.listScans(slice);
+      scanCounts.add(scans.size());
+      assertThat(scans)
+          .flatMap(ScanPlanner.Scan::outputIds)
+          .containsExactlyInAnyOrderElementsOf(outputIds);
+    }
+
+    assertThat(scanCounts).containsExactly(2, 3, 5);
   }
 }
