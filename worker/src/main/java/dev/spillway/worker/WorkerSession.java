@@ -42,6 +42,8 @@ public final class WorkerSession implements ConnectionListener {
   /** A UDF may never return for synthetic arguments, and no table's task runs meanwhile. */
   private static final int WARM_UP_TIMEOUT_MILLIS = 1_000;
 
+  private static final String CRASH_PREFIX = "the executor crashed with ";
+
   private static final int WARM_UP_RECORD_COUNT = 128;
   private static final int MAX_WARM_UP_ITERATION_COUNT = 2_000;
 
@@ -246,7 +248,8 @@ public final class WorkerSession implements ConnectionListener {
     try {
       cpuNanosPerRecord = request.warmUpMillis() > 0 ? warmUp(executor, request) : 0;
     } catch (RuntimeException | Error e) {
-      fail(request, e);
+      reportFailure(request, false, CRASH_PREFIX + UdfFailures.describeFailure(e));
+      finish();
       return;
     }
     setEvaluation(null);
@@ -287,9 +290,8 @@ public final class WorkerSession implements ConnectionListener {
     try {
       partial = evaluate(executor, task, task.ranges());
     } catch (RuntimeException | Error e) {
-      fail(
-          task,
-          e instanceof OutOfMemoryError && isSuspect(task) ? repeatTask(executor, task, e) : e);
+      reportCrash(executor, task, e);
+      finish();
       return;
     }
     long taskWaitNanos = waitNanos.getAsLong() - startWaitNanos;
@@ -308,30 +310,35 @@ public final class WorkerSession implements ConnectionListener {
             partial));
   }
 
-  /**
-   * Returns the loading error that a second run of {@code task} throws, or else {@code failure}.
-   * The stack trace of an OutOfMemoryError is too short to show every initializer, but the JVM
-   * refuses each later use of its class.
-   */
-  private Throwable repeatTask(TaskExecutor executor, RunTask task, Throwable failure) {
-    try {
-      evaluate(executor, task, task.ranges());
-      return failure;
-    } catch (RuntimeException | Error e) {
-      return UdfFailures.findLoadingError(e).isPresent() ? e : failure;
+  private void reportCrash(TaskExecutor executor, RunTask task, Throwable cause) {
+    String description = UdfFailures.describeFailure(cause);
+    boolean isLoadingError = UdfFailures.findLoadingError(cause).isPresent();
+    if (cause instanceof OutOfMemoryError
+        && (isLoadingError
+            || isHeapRetained()
+            || (isSuspect(task) && hasFailedClass(executor, task)))) {
+      String reason =
+          "the static fields of its executor's functions need more heap than -Xmx in"
+              + " SPILLWAY_WORKER_JAVA_OPTIONS allows: ";
+      reportFailure(task, true, reason + description);
+    } else if (isLoadingError) {
+      reportFailure(task, true, "a class or library cannot be loaded: " + description);
+    } else {
+      reportFailure(task, false, CRASH_PREFIX + description);
     }
   }
 
-  private void fail(RouterMessage message, Throwable cause) {
-    String description = UdfFailures.describeFailure(cause);
-    if (UdfFailures.findLoadingError(cause).isPresent()) {
-      reportFailure(message, true, "a class or library cannot be loaded: " + description);
-    } else if (cause instanceof OutOfMemoryError && isHeapRetained()) {
-      reportFailure(message, true, "static fields fill the executor's heap: " + description);
-    } else {
-      reportFailure(message, false, "the executor crashed with " + description);
+  /**
+   * Returns whether a second run of {@code task} meets a class whose initializer has failed. The
+   * stack trace of an OutOfMemoryError is too short to show every initializer.
+   */
+  private boolean hasFailedClass(TaskExecutor executor, RunTask task) {
+    try {
+      evaluate(executor, task, task.ranges());
+      return false;
+    } catch (RuntimeException | Error e) {
+      return UdfFailures.findLoadingError(e).isPresent();
     }
-    finish();
   }
 
   /** Returns whether over half of the heap stays in use although no call is running. */

@@ -406,10 +406,10 @@ class WorkerProcessTest {
     "in-initializer-throw-error, true, invalid model",
     "in-initializer-exit, true, System.exit in a static initializer",
     "in-initializer-halt-0, true, halted the JVM in a static initializer",
-    "in-initializer-allocate, true, OutOfMemoryError",
-    "in-initializer-in-deep-stack-allocate, true, OutOfMemoryError",
+    "in-initializer-allocate, true, need more heap",
+    "in-initializer-in-deep-stack-allocate, true, need more heap",
     "in-thread-in-initializer-throw, true, NoSuchFileException: model",
-    "allocate-beside-model, true, static fields fill",
+    "allocate-beside-model, true, need more heap",
     "allocate, false, OutOfMemoryError"
   })
   void reportsWhetherItsStateHasFailedARecord(

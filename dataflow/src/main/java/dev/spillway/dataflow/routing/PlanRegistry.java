@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** The plans that are deployed or still have jobs on this node. */
@@ -153,10 +152,6 @@ final class PlanRegistry {
   }
 
   List<Stall> listStalls() {
-    return plans.values().stream()
-        .map(RoutedPlan::getStall)
-        .filter(Objects::nonNull)
-        .flatMap(stall -> stall.findReport().stream())
-        .toList();
+    return plans.values().stream().flatMap(plan -> plan.findStallReport().stream()).toList();
   }
 }

@@ -90,14 +90,25 @@ final class PlanStall {
     Stall current = findReport().orElse(null);
     if (current != null && !current.equals(loggedReport)) {
       loggedReport = current;
-      views.forEach(view -> LOG.error("The {}", current.formatMessage(view.name())));
+      logReport(current);
     }
   }
 
-  void logEnd() {
+  /**
+   * Ends the stall. If it was too short for a report, returns one without its record, for the case
+   * that it recurs.
+   */
+  Optional<Stall> finish() {
     if (loggedReport != null) {
       views.forEach(view -> LOG.info("The view {} no longer waits on this node", view.name()));
+      return Optional.empty();
     }
+    return Optional.ofNullable(report)
+        .map(last -> new Stall(last.viewIds(), last.reason(), Optional.empty()));
+  }
+
+  void logReport(Stall current) {
+    views.forEach(view -> LOG.error("The {}", current.formatMessage(view.name())));
   }
 
   private void setReport(String reason, Optional<Command.Condemn> poisonMark) {

@@ -6,7 +6,9 @@ import static dev.spillway.dataflow.routing.Nanos.SECOND;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.Stall;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ final class RoutedPlan {
 
   /** A batch that overstates its record count looks free of cost. */
   private static final double MAX_COST_DECREASE_FACTOR = 8;
+
+  /** This many short stalls are reported as one, as when two models keep evicting each other. */
+  private static final int RECURRING_STALL_COUNT = 3;
 
   private static final int MAX_WARM_UP_FAILURE_COUNT = 3;
 
@@ -72,6 +77,11 @@ final class RoutedPlan {
   private int warmUpFailureCount;
   private @Nullable PlanStall stall;
 
+  /** The latest of the short stalls that have followed each other while the plan was slow. */
+  private Optional<Stall> shortStall = Optional.empty();
+
+  private int shortStallCount;
+
   RoutedPlan(int id, TablePlan plan) {
     this.id = id;
     this.plan = plan;
@@ -95,6 +105,7 @@ final class RoutedPlan {
     recentServiceNanos *= decay;
     remainingSlowNanos = Math.max(0, remainingSlowNanos - elapsedNanos);
     suspects.removeIf(task -> !task.isOpen());
+    shortStallCount = isSlow() ? shortStallCount : 0;
     if (openJobCount == 0) {
       endStall();
     } else if (stall != null) {
@@ -115,9 +126,19 @@ final class RoutedPlan {
 
   void endStall() {
     if (stall != null) {
-      stall.logEnd();
+      shortStall = stall.finish();
+      shortStallCount = shortStall.isPresent() ? shortStallCount + 1 : 0;
+      if (shortStallCount == RECURRING_STALL_COUNT) {
+        shortStall.ifPresent(stall::logReport);
+      }
       stall = null;
     }
+  }
+
+  Optional<Stall> findStallReport() {
+    return Optional.ofNullable(stall)
+        .flatMap(PlanStall::findReport)
+        .or(() -> shortStall.filter(_ -> shortStallCount >= RECURRING_STALL_COUNT));
   }
 
   /** Returns whether the plan waits for one record, so that further executors cannot help it. */

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Stall;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +80,26 @@ class StallTest {
     assertThat(node.getWorkers()).isEmpty();
     assertThat(node.router.getStatus().backlogMillisByTableId().get(TABLE_ID)).isZero();
     assertThat(node.getWorstDelayMillis()).isLessThan(200);
+  }
+
+  @Test
+  void shortStallsAreReportedWhileTheyRecur() {
+    for (long offset = 0; offset < 3; offset++) {
+      assertThat(listStalls()).isEmpty();
+      node.poisonByOffset.put(offset, Poison.FAILED_INITIALIZER);
+      submitJob(1);
+      node.time.runFor(1_000);
+      node.poisonByOffset.clear();
+      node.time.runFor(2_000);
+    }
+
+    assertThat(node.coveredOffsets.cardinality()).isEqualTo(3);
+    assertThat(listStalls())
+        .singleElement()
+        .extracting(Stall::poisonMark)
+        .isEqualTo(Optional.empty());
+    node.time.runFor(10_000);
+    assertThat(listStalls()).isEmpty();
   }
 
   @Test
