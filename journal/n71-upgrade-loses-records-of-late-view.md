@@ -27,6 +27,14 @@ Rows for all records of that second were rejected, because a repair would count 
 
 **Cost.** The marked records, usually those of one second, are parsed twice. Sequencer entry version 8, snapshot version 9.
 
-**Still open.** Release 0.1.0 also stored a view's own failures with the table's dead letters, without a digest. If a UDF threw then and succeeds now, nothing stored identifies the record, so no fix is possible.
-For the same reason all views of that second report their failures again, including a finished one that counted a record which is invalid today.
-`EarlierInputRulesTest.recordWhoseUdfFailedOnlyBeforeTheUpgradeHasADeadLetter` shows the first.
+## The old release stored no cause
+
+**Cause.** Release 0.1.0 stored a view's own failures with the table's dead letters, without a digest. If a UDF threw then and succeeds now, nothing stored identifies the record.
+Release 0.6.0 rejected records with a nested object that are valid now, which has the same effect.
+
+**Fix.** The receipt has the count. The upgrade records each view's unfinished input (`UpgradedInput`). Once its windows and dead letters are published, `ReceiptCheck` counts the rows of each window and publishes any difference as one dead letter.
+That holds for any two releases, so the rules of 0.6.0 need no copy. Comparing inside the merge was rejected: each group of dead letters covers only a share of the input.
+
+**Test.** `UpgradeIT.eventsWhoseUdfFailedOnlyBeforeTheUpgradeHaveADeadLetter`. Before the fix that directory gave no row, and so did one of 0.6.0 with 3,000 such records.
+
+**Limits.** The payloads are lost. A long window is checked when it ends, and not at all if retention has deleted some of its dead letters by then.

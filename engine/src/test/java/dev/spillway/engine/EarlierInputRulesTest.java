@@ -10,17 +10,14 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EarlierInputRulesTest {
   private static final List<Column> COLUMNS =
@@ -32,20 +29,6 @@ class EarlierInputRulesTest {
           new Column(List.of("user", "is_new"), DataType.BOOLEAN),
           new Column(List.of("before"), DataType.ROW),
           new Column(List.of("payload"), DataType.STRING));
-
-  /** The UDFs of these tests. */
-  public static final class Functions {
-    static final AtomicBoolean IS_FAILING = new AtomicBoolean();
-
-    private Functions() {}
-
-    public static long lookUpId(long id) {
-      if (IS_FAILING.get()) {
-        throw new IllegalStateException("the service is unavailable");
-      }
-      return id;
-    }
-  }
 
   /** The last value is the view of the record's dead letter, or empty if it has none. */
   @ParameterizedTest
@@ -112,26 +95,6 @@ class EarlierInputRulesTest {
 
     assertThat(new Pipeline(Plans.createPlan(), List.of(misstated), 0).getRows(DEAD_LETTERS))
         .hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "N71: release 0.1.0 stored nothing that identifies a view's own failures",
-      withExceptions = AssertionError.class)
-  void recordWhoseUdfFailedOnlyBeforeTheUpgradeHasADeadLetter() {
-    FunctionDefinition function =
-        new FunctionDefinition("look_up_id", Functions.class.getName(), "lookUpId", List.of());
-    TablePlan plan =
-        Plans.createPlan(
-            new ViewBuilder(
-                List.of(new Expression.UdfCall(DataType.BIGINT, function, List.of(ID)))));
-    Functions.IS_FAILING.set(true);
-    int publishedRowCount = new Pipeline(plan, "{'id':1}").getRows(1).size();
-    Functions.IS_FAILING.set(false);
-
-    Pipeline upgraded = new Pipeline(plan, List.of(createMarkedRange(3, "{'id':1}")), 0);
-
-    assertThat(publishedRowCount + upgraded.getRows(DEAD_LETTERS).size()).isEqualTo(1);
   }
 
   private static Expression createReference(int index) {

@@ -138,6 +138,15 @@ public sealed interface Command {
   record ImportDeadLetters(int tableId, int partition, int outputId, List<OffsetRun> runs)
       implements Command {}
 
+  /**
+   * Publishes rows that belong to no input among the dead letters of a table. Rejected if the table
+   * has no such stream.
+   *
+   * @param recordCount the sum of the rows' {@code record_count}
+   */
+  record AppendDeadLetters(int tableId, int rowCount, long recordCount, ChunkDescriptor chunk)
+      implements Command {}
+
   /** Ends {@link SequencerState#isImportingDeadLetters}. */
   record FinishDeadLetterImport() implements Command {}
 

@@ -97,6 +97,10 @@ final class CommandCodec {
                 records.runs(),
                 (run, target) -> target.writeVarLong(run.firstOffset()).writeVarInt(run.count()));
       }
+      case Command.AppendDeadLetters rows -> {
+        writer.writeByte(86).writeVarInt(rows.tableId()).writeVarInt(rows.rowCount());
+        rows.chunk().writeTo(writer.writeVarLong(rows.recordCount()));
+      }
       case Command.FinishDeadLetterImport() -> writer.writeByte(84);
       case Command.StartBackup(long backupId) -> writer.writeByte(110).writeLong(backupId);
       case Command.RenewBackup(long backupId) -> writer.writeByte(111).writeLong(backupId);
@@ -187,6 +191,12 @@ final class CommandCodec {
               reader.readInt(),
               reader.readList(
                   input -> new Command.OffsetRun(input.readVarLong(), input.readVarInt())));
+      case 86 ->
+          new Command.AppendDeadLetters(
+              reader.readVarInt(),
+              reader.readVarInt(),
+              reader.readVarLong(),
+              ChunkDescriptor.readFrom(reader));
       case 84 -> new Command.FinishDeadLetterImport();
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.

@@ -39,7 +39,8 @@ public final class DeadLetterWindow extends PendingWindow {
 
   @Override
   boolean isPublishable() {
-    return isComplete() && getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters);
+    return (isComplete() || getSlices().isEmpty())
+        && getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters);
   }
 
   void addViewDeadLetters(List<Command.CommitResult> chunks) {

@@ -251,24 +251,11 @@ public final class SequencerState {
     if (resumeMillis != 0) {
       openGap(entry.timeMillis());
     }
-    if (entryVersion <= 5 && entry.version() > 7) {
-      UnfinishedDeadLetters.markInput(windows, entryVersion, importedDeadLetters, timeMillis);
-    }
-    if (isReplayingVersion3() && entry.version() > 4) {
-      isImportingDeadLetters = windows.reopenDeadLetters();
-    }
-    boolean isUpgrade = entryVersion <= 5 && entry.version() > 5;
-    if (entryVersion <= 8 && entry.version() > 8) {
-      deduplication.resetKeyHorizons(timeMillis);
+    if (entry.version() != entryVersion) {
+      upgradeState(entry.version(), Math.max(timeMillis, entry.timeMillis()));
     }
     entryVersion = entry.version();
     advanceTime(entry.timeMillis());
-    if (isUpgrade) {
-      for (FinalDeadLetters deadLetters : FinalDeadLetters.listGroups(windows)) {
-        deadLetters.markInput(importedDeadLetters, timeMillis);
-        isImportingDeadLetters |= !deadLetters.listChunkIds().isEmpty();
-      }
-    }
     windows.closeSlices(timeMillis);
 
     int membershipEpoch = getMembership().getEpoch();
@@ -315,6 +302,30 @@ public final class SequencerState {
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
     poisonedRecords.removeBefore(oldestInputMillis);
     importedDeadLetters.removeBefore(oldestInputMillis);
+  }
+
+  /**
+   * Runs before the first entry of {@code nextVersion}, whose time is {@code nextMillis}. A release
+   * can reject other records than its predecessor, which matters for input that both process.
+   */
+  private void upgradeState(int nextVersion, long nextMillis) {
+    boolean isUpgradeTo9 = entryVersion <= 8 && nextVersion > 8;
+    if (isUpgradeTo9) {
+      values.putWithoutLimit(UpgradedInput.createEntries(windows));
+      deduplication.resetKeyHorizons(timeMillis);
+    }
+    if (entryVersion <= 5 && nextVersion > 7) {
+      UnfinishedDeadLetters.markInput(windows, entryVersion, importedDeadLetters, timeMillis);
+    }
+    if (isReplayingVersion3() && nextVersion > 4) {
+      isImportingDeadLetters = windows.reopenDeadLetters();
+    }
+    if (isUpgradeTo9 || (entryVersion <= 5 && nextVersion > 5)) {
+      for (FinalDeadLetters deadLetters : FinalDeadLetters.listGroups(windows)) {
+        deadLetters.markInput(importedDeadLetters, nextMillis);
+        isImportingDeadLetters |= !deadLetters.listChunkIds().isEmpty();
+      }
+    }
   }
 
   private boolean apply(Proposal proposal, StateListener listener) {
@@ -377,6 +388,9 @@ public final class SequencerState {
         }
         yield isImportingDeadLetters;
       }
+      case Command.AppendDeadLetters command ->
+          !command.chunk().hasStaleReplica(getMembership())
+              && windows.appendDeadLetters(command, timeMillis);
       case Command.FinishDeadLetterImport() -> {
         isImportingDeadLetters = false;
         yield true;

@@ -534,6 +534,26 @@ public final class WindowTable {
     return hasReopened;
   }
 
+  /**
+   * The rows join the oldest unpublished window, or else the last ended one, which has no input.
+   */
+  boolean appendDeadLetters(Command.AppendDeadLetters rows, long nowMillis) {
+    OutputState output = deadLetters.get(rows.tableId());
+    if (output == null) {
+      return false;
+    }
+    PendingWindow window =
+        output.getPendingWindows().isEmpty()
+            ? output.reopenWindow(nowMillis - DeadLetterWindow.LENGTH_MILLIS, keyGroups.get())
+            : output.getPendingWindows().firstEntry().getValue();
+    ResultHeader header =
+        new ResultHeader(window.getId(), 0, 0, true, rows.rowCount(), 0, rows.recordCount(), 0, 0);
+    ((DeadLetterWindow) window)
+        .addViewDeadLetters(List.of(new Command.CommitResult(header, Optional.of(rows.chunk()))));
+    chunks.add(rows.chunk(), 1);
+    return true;
+  }
+
   void closeSlices(long nowMillis) {
     openSlices.forEach(slice -> slice.closeIfEnded(nowMillis));
     openSlices.removeIf(Slice::isClosed);

@@ -11,6 +11,7 @@ import dev.spillway.log.state.Command.OffsetRun;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -94,6 +95,53 @@ class ImportedDeadLettersTest {
     assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
         .extracting(BatchRange::recordCount, BatchRange::getEarlierRulesVersion)
         .containsExactly(tuple(5, 5), tuple(3, 0));
+  }
+
+  @Test
+  void upgradeRecordsTheUnfinishedInputOfEachView() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
+    sequencer.entryVersion = 8;
+    long startMillis = sequencer.timeMillis;
+    sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
+    sequencer.advanceTo(startMillis + 1_000);
+    sequencer.commitResult(-TABLE_ID, startMillis, 1, 5);
+    sequencer.append(ProducerKey.ANONYMOUS, 3, 0);
+
+    sequencer.entryVersion = SequencerEntry.VERSION;
+    sequencer.advanceTo(startMillis + 9_000);
+
+    assertThat(sequencer.state.isImportingDeadLetters()).isTrue();
+    long endMillis = List.copyOf(sequencer.state.getWindows().getSlices()).getLast().endMillis();
+    assertThat(UpgradedInput.listAll(sequencer.state))
+        .containsExactly(new UpgradedInput(TABLE_ID, 2, startMillis, endMillis));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendedRowsArePublishedWithOrWithoutInput(boolean hasInput) {
+    SequencerFixture sequencer = new SequencerFixture();
+    sequencer.advanceTo(sequencer.timeMillis + 5_000);
+    long startMillis = sequencer.timeMillis;
+    if (hasInput) {
+      sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
+    }
+    var chunk =
+        new ChunkDescriptor(sequencer.allocateId(ProposalKind.RESULT), 10, 0, List.of(0), 1);
+
+    sequencer.applyAsLeader(new Command.AppendDeadLetters(TABLE_ID, 2, 7, chunk));
+    sequencer.advanceTo(startMillis + 1_000);
+    if (hasInput) {
+      sequencer.applyAsLeader(
+          new Command.CommitResult(
+              new ResultHeader(
+                  SequencerFixture.getWindowId(-TABLE_ID, startMillis), 0, 0, true, 0, 5, 0, 0, 0),
+              Optional.empty()));
+    }
+
+    assertThat(sequencer.getPublished(ResultIndex.DEAD_LETTERS))
+        .extracting(PublishedWindows::getRowCount, PublishedWindows::deadLetterCount)
+        .containsExactly(tuple(2L, 7L));
+    assertThat(sequencer.state.getWindows().getPendingWindows()).isEmpty();
   }
 
   private void addRun(int outputId, long firstOffset, int count) {

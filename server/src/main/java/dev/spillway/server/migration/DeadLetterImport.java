@@ -1,23 +1,17 @@
 package dev.spillway.server.migration;
 
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.FinalDeadLetters;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
-import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.log.LogAccess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.NoSuchElementException;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -30,12 +24,7 @@ import org.slf4j.LoggerFactory;
  * SequencerState#isImportingDeadLetters}. Every node does so, and a repeated mark has no effect.
  */
 record DeadLetterImport(LogAccess log, ResultStreams results) {
-
-  private static final long READ_TIMEOUT_SECONDS = 8;
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-
-  /** The compressed rows of one round of commands. */
-  private static final int FETCH_BYTES = 64 << 10;
 
   private static final Logger LOG = LoggerFactory.getLogger(DeadLetterImport.class);
 
@@ -52,15 +41,12 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
         markUnpublishedRecords();
         log.submit(new Command.FinishDeadLetterImport()).join();
       } catch (CompletionException e) {
-        // A chunk can be archived or expire while it is read.
-        if (!(e.getCause() instanceof UnavailableException
-            || e.getCause() instanceof NoSuchElementException
-            || e.getCause() instanceof TimeoutException)) {
+        if (!DeadLetterRow.isRetriable(e)) {
           throw e;
         }
         LOG.info(
             "Cannot import the dead letters of the earlier release yet: {}",
-            e.getCause().toString());
+            String.valueOf(e.getCause()));
         Thread.sleep(RETRY_DELAY);
       }
     }
@@ -71,7 +57,8 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
       DeadLetterMarks marks = new DeadLetterMarks(rows.slices);
       for (long chunkId : rows.chunkIds) {
         if (!isChunkLost(chunkId)) {
-          marks.addRows(log.call(current -> current.readChunk(chunkId)).join());
+          DeadLetterRow.decodeRows(log.call(current -> current.readChunk(chunkId)).join(), 0)
+              .forEach(marks::addRow);
           if (!submitMarks(marks, log::submit)) {
             return;
           }
@@ -121,46 +108,14 @@ record DeadLetterImport(LogAccess log, ResultStreams results) {
       Function<Command, CompletableFuture<Boolean>> submitter)
       throws IOException {
     long startMillis = slices.stream().mapToLong(Input::startMillis).min().orElse(Long.MAX_VALUE);
-    ResultStreams.OffsetRange range = results.getOffsetRange(ResultStreams.DEAD_LETTERS, 0).join();
-    long offset =
-        awaitRead(results.findOffset(ResultStreams.DEAD_LETTERS, 0, startMillis), isChunkLost)
-            .map(first -> first.map(ResultStreams.TimedOffset::offset).orElse(Long.MAX_VALUE))
-            .orElse(range.startOffset());
     DeadLetterMarks marks = new DeadLetterMarks(slices);
-    while (offset < range.endOffset()) {
-      Optional<ResultStreams.FetchResult> fetched =
-          awaitRead(
-              results.fetch(
-                  ResultStreams.DEAD_LETTERS,
-                  0,
-                  offset,
-                  FETCH_BYTES,
-                  Long.MAX_VALUE,
-                  _ -> true,
-                  _ -> true),
-              isChunkLost);
-      offset++;
-      if (fetched.isEmpty()) {
-        continue;
-      }
-      offset = Math.max(offset, fetched.get().range().startOffset());
-      offset = Math.max(offset, marks.addRows(fetched.get().batches()));
-      if (!submitMarks(marks, submitter)) {
-        return;
-      }
-    }
-  }
-
-  /** Returns nothing if {@code read} needs a lost chunk. */
-  private static <T> Optional<T> awaitRead(CompletableFuture<T> read, LongPredicate isChunkLost) {
-    try {
-      return Optional.of(read.orTimeout(READ_TIMEOUT_SECONDS, TimeUnit.SECONDS).join());
-    } catch (CompletionException e) {
-      if (e.getCause() instanceof ChunkUnavailableException failure
-          && isChunkLost.test(failure.getChunkId())) {
-        return Optional.empty();
-      }
-      throw e;
-    }
+    DeadLetterRow.readPublishedRows(
+        results,
+        startMillis,
+        isChunkLost,
+        rows -> {
+          rows.forEach(marks::addRow);
+          return submitMarks(marks, submitter);
+        });
   }
 }

@@ -34,7 +34,10 @@ public record Migration(
           AppliedFiles.PREFIX + "target/",
           AppliedFiles.PREFIX + "unlisted/");
 
-  /** Blocks until the steps have committed, or the node has been drained. */
+  /**
+   * Blocks until the steps have committed, or the node has been drained. Only the {@link
+   * ReceiptCheck} continues, because it waits for windows to end.
+   */
   public void run() throws IOException, InterruptedException {
     // Release 0.6.0 kept a copy of the catalog there.
     Files.deleteIfExists(dataDirectory.resolve("catalog"));
@@ -49,6 +52,7 @@ public record Migration(
     }
     StoredPlans.upgradePlans(log, catalogs);
     StoredPlans.pinFunctions(log, catalogs);
+    Thread.ofVirtual().name("receipt-check").start(new ReceiptCheck(log, results)::checkAll);
   }
 
   /** Keeps the last applied content of each SQL file, and deletes the other records of edits. */

@@ -100,6 +100,27 @@ class UpgradeIT {
     }
   }
 
+  /**
+   * One node of release 0.1.0 was killed just after it had published a window of 500,010 events.
+   * Its {@code triple} threw for 500,000 of them, whose dead letters had not committed yet.
+   */
+  @Test
+  void eventsWhoseUdfFailedOnlyBeforeTheUpgradeHaveADeadLetter() throws Exception {
+    extractArchive("0.1.0-unpublished-dead-letters");
+    try (LocalCluster cluster = OrderClient.defineCluster(directory).withNodes(1).start()) {
+      cluster.awaitStatus(status -> status.path("dead_letter_count").asLong() > 0);
+      cluster.killAll();
+      cluster.resume();
+
+      List<Row> rows = new OrderClient(cluster).readRows("dead_letters");
+      assertThat(rows).hasSize(1);
+      JsonNode row = OrderClient.JSON.readTree(rows.getFirst().json());
+      assertThat(row.path("view").asText()).isEqualTo("totals");
+      assertThat(row.path("record_count").asLong()).isEqualTo(500_000);
+      assertThat(row.path("reason").asText()).startsWith("an earlier release left 500000 events");
+    }
+  }
+
   private void extractArchive(String release) throws Exception {
     ClientProcess.run(
         directory,
