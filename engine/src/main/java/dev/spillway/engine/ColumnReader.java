@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
+import dev.spillway.engine.json.migration.EarlierInputRules;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
@@ -19,6 +20,8 @@ final class ColumnReader {
   /** The rows that are valid with these columns. */
   final Selection rows;
 
+  final EarlierInputRules earlierRules;
+
   private final JsonDecoder decoder;
   private final @Nullable String[] reasonByRow;
 
@@ -30,6 +33,7 @@ final class ColumnReader {
       ValueVector arrivalTimes,
       Function<Function<Expression, ValueVector>, ExpressionCompiler> createCompiler) {
     this.decoder = decoder;
+    earlierRules = new EarlierInputRules(decoder);
     int capacity = arrivalTimes.values.length;
     rows = new Selection(capacity);
     reasonByRow = new String[capacity];
@@ -57,16 +61,6 @@ final class ColumnReader {
     } catch (DataException e) {
       reasonByRow[row] = e.getReason();
       return false;
-    }
-  }
-
-  /** Returns the reason for which {@link JsonDecoder#checkEarlierRules} fails, or null. */
-  @Nullable String findEarlierReason(long text, int row, int entryVersion) {
-    try {
-      decoder.checkEarlierRules(text, row, entryVersion);
-      return null;
-    } catch (DataException e) {
-      return e.getReason();
     }
   }
 

@@ -298,7 +298,7 @@ public final class TaskExecutor {
   private @Nullable String findEarlierReason(long text, int entryVersion) {
     return text == RecordBatchReader.NULL_VALUE
         ? decodeRecord(text)
-        : columnReaders[0].findEarlierReason(text, rowCount, entryVersion);
+        : columnReaders[0].earlierRules.findReason(text, rowCount, entryVersion);
   }
 
   /** Decodes into the next row. Returns null, or the reason why the record is invalid. */

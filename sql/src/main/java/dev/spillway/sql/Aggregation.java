@@ -26,7 +26,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
 /** The GROUP BY of a view. It collects the aggregates as the clauses above it are bound. */
-final class Aggregation {
+public final class Aggregation {
   private static final Set<String> FUNCTION_NAMES = Set.of("COUNT", "SUM", "MIN", "MAX", "AVG");
 
   private final ExpressionBinder recordBinder;
@@ -197,7 +197,7 @@ final class Aggregation {
     return new AggregateReference(aggregate.type(), aggregates.indexOf(aggregate));
   }
 
-  static Aggregate createAggregate(
+  public static Aggregate createAggregate(
       AggregateFunction function, Expression argument, Expression filter) {
     Expression input = function == AggregateFunction.SUM ? limitSummandScale(argument) : argument;
     DataType type =

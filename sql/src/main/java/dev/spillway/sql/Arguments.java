@@ -16,7 +16,7 @@ import org.apache.calcite.sql.SqlNode;
  *
  * @param name the function or operator, for messages
  */
-record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
+public record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
   int size() {
     return values.size();
   }
@@ -88,7 +88,7 @@ record Arguments(String name, List<SqlNode> nodes, List<Expression> values) {
    * As {@link #getUnified}, but if no DECIMAL type holds all operands exactly, each keeps its own
    * precision and scale.
    */
-  List<Expression> getExactOperands() {
+  public List<Expression> getExactOperands() {
     return getWithoutNarrowing(getCommonType());
   }
 

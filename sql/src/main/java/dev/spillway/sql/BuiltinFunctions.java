@@ -15,7 +15,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
 
 /** The built-in scalar functions and operators whose operands are all ordinary expressions. */
-final class BuiltinFunctions {
+public final class BuiltinFunctions {
   static final int UNBOUNDED = Integer.MAX_VALUE;
 
   private static final Set<String> NON_DETERMINISTIC =
@@ -36,7 +36,7 @@ final class BuiltinFunctions {
   private static final BuiltinFunctions INSTANCE = new BuiltinFunctions();
 
   /** {@code lowering} checks the operand types and returns the call in the runtime's functions. */
-  record Builtin(int minArity, int maxArity, Function<Arguments, Expression> lowering) {}
+  public record Builtin(int minArity, int maxArity, Function<Arguments, Expression> lowering) {}
 
   private final Map<String, Builtin> builtins = new HashMap<>();
 
@@ -48,7 +48,7 @@ final class BuiltinFunctions {
   }
 
   /** {@code name} is in upper case. */
-  static @Nullable Builtin find(String name) {
+  public static @Nullable Builtin find(String name) {
     return INSTANCE.builtins.get(name);
   }
 

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** Constructors and traversals of plan expressions. */
-final class Expressions {
+public final class Expressions {
   /** The keyword NULL before its context gives it a type. No other literal has the kind ROW. */
   static final Literal UNTYPED_NULL = new Literal(DataType.ROW, null);
 
@@ -33,11 +33,11 @@ final class Expressions {
     return new Literal(DataType.STRING, value);
   }
 
-  static Expression call(DataType type, ScalarFunction function, Expression... arguments) {
+  public static Expression call(DataType type, ScalarFunction function, Expression... arguments) {
     return new Call(type, function, List.of(arguments));
   }
 
-  static Expression callBoolean(ScalarFunction function, Expression... arguments) {
+  public static Expression callBoolean(ScalarFunction function, Expression... arguments) {
     return call(DataType.BOOLEAN, function, arguments);
   }
 
@@ -45,7 +45,7 @@ final class Expressions {
     return call(DataType.BIGINT, function, arguments);
   }
 
-  static Expression callString(ScalarFunction function, Expression... arguments) {
+  public static Expression callString(ScalarFunction function, Expression... arguments) {
     return call(DataType.STRING, function, arguments);
   }
 
@@ -54,7 +54,7 @@ final class Expressions {
   }
 
   /** Converts {@code value}; a numeric or DATE literal is converted now if that loses nothing. */
-  static Expression cast(Expression value, DataType type) {
+  public static Expression cast(Expression value, DataType type) {
     if (value.type().equals(type)) {
       return value;
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Comparisons, three-valued logic and conditional functions. */
-final class LogicFunctions {
+public final class LogicFunctions {
   static final Map<String, ScalarFunction> COMPARISONS =
       Map.of(
           "=", ScalarFunction.EQUAL,
@@ -74,7 +74,7 @@ final class LogicFunctions {
   }
 
   /** {@code results} has one more element than {@code conditions}: the ELSE branch. */
-  static Expression lowerCase(List<Expression> conditions, Arguments results) {
+  public static Expression lowerCase(List<Expression> conditions, Arguments results) {
     List<Expression> values = results.getUnified();
     List<Expression> operands = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {

@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
@@ -39,11 +40,10 @@ public final class SqlPlanner {
     return userFunctions.createReplacement(source, pinned).applyTo(catalog);
   }
 
-  /**
-   * Returns {@code catalog} with the plans of earlier releases corrected by {@link PlanRefresh}.
-   */
-  public Catalog refreshPlans(Catalog catalog) {
-    return PlanRefresh.refreshCatalog(catalog, userFunctions);
+  /** Returns what the text of {@code view} compiles to against {@code table}, if it is valid. */
+  public Optional<ViewDefinition> tryCompileView(
+      ViewDefinition view, TableDefinition table, Catalog catalog) {
+    return new ViewCompiler(userFunctions).tryCompile(view, table, catalog);
   }
 
   /** Returns {@code catalog} with every statement of {@code script} applied. */
@@ -113,7 +113,7 @@ public final class SqlPlanner {
     return String.join("\n", plans);
   }
 
-  static PlannedScript applyScript(CatalogEditor editor, String script) {
+  private static PlannedScript applyScript(CatalogEditor editor, String script) {
     return PlanningBudget.run(
         () -> {
           ScriptParser.parse(script).forEach(editor::apply);

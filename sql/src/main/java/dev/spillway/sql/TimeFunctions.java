@@ -16,7 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /** Date and timestamp functions, lowered to integer arithmetic on epoch milliseconds. */
-final class TimeFunctions {
+public final class TimeFunctions {
   private static final Map<String, ChronoField> FIELDS =
       Map.of(
           "YEAR", ChronoField.YEAR,
@@ -158,7 +158,7 @@ final class TimeFunctions {
   }
 
   /** Undoes {@link #clampEpoch}, and returns any other expression unchanged. */
-  static Expression removeClamp(Expression value) {
+  public static Expression removeClamp(Expression value) {
     return value.arguments().stream()
         .limit(1)
         .flatMap(inner -> inner.arguments().stream().limit(1))
@@ -167,7 +167,7 @@ final class TimeFunctions {
         .orElse(value);
   }
 
-  static Expression tryCastToTimestamp(Expression value) {
+  public static Expression tryCastToTimestamp(Expression value) {
     return Expressions.call(DataType.TIMESTAMP, ScalarFunction.TRY_CAST, value);
   }
 }

@@ -9,12 +9,12 @@ import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.jspecify.annotations.Nullable;
 
 /** Type declarations and the rules that derive result types. */
-final class Types {
+public final class Types {
   /** The minimum scale of a decimal quotient, as in Flink. */
   private static final int MIN_QUOTIENT_SCALE = 6;
 
   /** The scale that a result keeps when its exact type would exceed the maximum precision. */
-  static final int MIN_REDUCED_SCALE = 18;
+  public static final int MIN_REDUCED_SCALE = 18;
 
   /** Leaves 14 integer digits for a SUM of computed values, such as quotients. */
   private static final int MAX_SUMMAND_SCALE = 24;
@@ -86,7 +86,7 @@ final class Types {
     return type.kind() == TypeKind.INT || type.kind() == TypeKind.BIGINT;
   }
 
-  static boolean isExact(DataType type) {
+  public static boolean isExact(DataType type) {
     return type.kind().isExactNumber();
   }
 
@@ -95,7 +95,7 @@ final class Types {
   }
 
   /** Returns the DECIMAL type that holds every value of the exact numeric {@code type}. */
-  static DataType toDecimal(DataType type) {
+  public static DataType toDecimal(DataType type) {
     return switch (type.kind()) {
       case INT -> DataType.decimal(10, 0);
       case BIGINT -> DataType.decimal(19, 0);
@@ -139,7 +139,7 @@ final class Types {
   /**
    * Returns whether the cast of an exact number to the DECIMAL {@code target} can round or fail.
    */
-  static boolean isNarrowing(DataType source, DataType target) {
+  public static boolean isNarrowing(DataType source, DataType target) {
     return source.scale() > target.scale()
         || getIntegerDigits(toDecimal(source)) > getIntegerDigits(target);
   }
@@ -185,7 +185,7 @@ final class Types {
     };
   }
 
-  static DataType getAverageType(DataType argument) {
+  public static DataType getAverageType(DataType argument) {
     return argument.kind() == TypeKind.DOUBLE
         ? argument
         : DataType.decimal(DataType.MAX_PRECISION, Math.max(MIN_QUOTIENT_SCALE, argument.scale()));

@@ -6,6 +6,8 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.migration.PlanRefresh;
+import dev.spillway.sql.migration.PlanUpgrade;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
@@ -41,7 +43,8 @@ class PlanUpgradeTest {
           .isEqualTo(runView(PlanUpgrade.upgradeCatalog(upgraded), index))
           .isNotEqualTo(runView(stored, index));
     }
-    assertThat(Fixtures.PLANNER.refreshPlans(upgraded).views()).isEqualTo(expected.views());
+    assertThat(PlanRefresh.refreshCatalog(Fixtures.PLANNER, upgraded).views())
+        .isEqualTo(expected.views());
   }
 
   @Test
@@ -107,7 +110,7 @@ class PlanUpgradeTest {
             List.of(view.withIdentity(view.id(), statement.formatted(text))),
             catalog.functions());
 
-    assertThat(Fixtures.PLANNER.refreshPlans(stored))
+    assertThat(PlanRefresh.refreshCatalog(Fixtures.PLANNER, stored))
         .isEqualTo(
             isReplaced
                 ? Fixtures.PLANNER.apply(Fixtures.CATALOG, statement.formatted(text))
@@ -147,7 +150,8 @@ class PlanUpgradeTest {
     ViewDefinition storedView = old.views().getFirst().withIdentity(view.id(), viewSql);
 
     Catalog refreshed =
-        Fixtures.PLANNER.refreshPlans(
+        PlanRefresh.refreshCatalog(
+            Fixtures.PLANNER,
             new Catalog(old.nextId(), List.of(storedTable), List.of(storedView), List.of()));
 
     assertThat(refreshed.tables())
@@ -169,7 +173,8 @@ class PlanUpgradeTest {
         expected.tables().getFirst().withComputedColumns(old.tables().getFirst().computedColumns());
 
     assertThat(
-            Fixtures.PLANNER.refreshPlans(
+            PlanRefresh.refreshCatalog(
+                Fixtures.PLANNER,
                 new Catalog(old.nextId(), List.of(table), old.views(), List.of())))
         .isEqualTo(expected);
   }

@@ -97,7 +97,7 @@ public sealed class JsonCursor permits CollectionCursor {
   }
 
   /** Returns the content of the string {@code value}. It is empty for -1 and for other types. */
-  String getText(long value) {
+  public String getText(long value) {
     if (value < 0 || getFirstByte(value) != '"') {
       return "";
     }

@@ -50,7 +50,6 @@ public final class JsonDecoder {
 
   private final ByteArena arena;
   private final Envelope envelope;
-  private final EarlierInputRules earlierRules;
   private final JsonMember root = JsonMember.createAnonymous();
 
   /** Stands for every name that is not remembered, at any depth. */
@@ -92,7 +91,6 @@ public final class JsonDecoder {
     this.arena = arena;
     this.shapes = shapes;
     envelope = new Envelope(arena, root);
-    earlierRules = new EarlierInputRules(arena, root);
     nestedColumnName.flags = JsonMember.ENVELOPE_MARKER;
   }
 
@@ -173,25 +171,17 @@ public final class JsonDecoder {
     }
   }
 
-  /**
-   * Throws {@link DataException} if the release with sequencer entry version {@code entryVersion},
-   * from 3 to 5, rejected {@code text} for all views. The content of {@code row} is then undefined.
-   */
-  public void checkEarlierRules(long text, int row, int entryVersion) {
-    int arenaSize = arena.getSize();
-    try {
-      switch (entryVersion) {
-        case 3 -> earlierRules.checkVersion3Types(findObject(text, false), root, row);
-        case 4 -> earlierRules.checkVersion4Envelopes(findObject(text, true));
-        default -> decode(text, row);
-      }
-    } finally {
-      arena.setSize(arenaSize);
-    }
+  /** Returns the member whose children are the top-level columns. */
+  public JsonMember getRoot() {
+    return root;
+  }
+
+  public ByteArena getArena() {
+    return arena;
   }
 
   /** Returns the slice of the valid object in {@code text}. */
-  private long findObject(long text, boolean allowsRegistryHeader) {
+  public long findObject(long text, boolean allowsRegistryHeader) {
     int start = ByteArena.getOffset(text);
     int end = start + ByteArena.getLength(text);
     byte[] bytes = arena.reserve(end - start + 1);

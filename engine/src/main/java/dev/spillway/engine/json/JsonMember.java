@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * next value, such as {@code , "price": }. It was validated when it was recorded, so matching its
  * bytes replaces tokenizing, validating and looking up the next name. It never affects a result.
  */
-final class JsonMember {
+public final class JsonMember {
   static final int NAME_PADDING = 2 * Long.BYTES;
 
   private static final int MAX_SEPARATOR_LENGTH = 4 * Long.BYTES;
@@ -65,10 +65,10 @@ final class JsonMember {
   private final List<JsonMember> childColumns = new ArrayList<>(0);
 
   /** The column's name in messages. */
-  String columnName = "";
+  public String columnName = "";
 
   /** Receives the value; null if no view reads it. */
-  @Nullable ValueVector vector;
+  public @Nullable ValueVector vector;
 
   /** The members of objects in this member's value. */
   private @Nullable MemberTable children;
@@ -118,15 +118,15 @@ final class JsonMember {
   }
 
   /** Returns whether a column below this member has {@code childName}, in any case. */
-  boolean hasColumn(String childName) {
+  public boolean hasColumn(String childName) {
     return columnByFoldedName != null && columnByFoldedName.containsKey(foldCase(childName));
   }
 
-  String getName() {
+  public String getName() {
     return new String(name, 0, nameLength, StandardCharsets.UTF_8);
   }
 
-  List<JsonMember> getChildColumns() {
+  public List<JsonMember> getChildColumns() {
     return childColumns;
   }
 

@@ -15,6 +15,10 @@ public record Proposal(long id, ByteBuffer command) {
     return new Proposal(id, writer.toBuffer());
   }
 
+  public Command decodeCommand(int entryVersion) {
+    return new WireReader(command).readWithVersion(entryVersion, CommandCodec::read);
+  }
+
   public static Proposal readFrom(WireReader reader) {
     return new Proposal(reader.readVarLong(), reader.readBuffer());
   }

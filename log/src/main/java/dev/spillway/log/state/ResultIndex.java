@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.LostHistory.WindowRun;
+import dev.spillway.log.state.migration.Version3Retention;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -311,13 +312,21 @@ public final class ResultIndex {
 
   void expireAsVersion3(ClusterSettings settings, long expiryMillis, long nowMillis) {
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
-    for (int outputId : version3Retention.removeExpired(settings, expiryMillis, nowMillis)) {
+    long maxBytes =
+        settings.retentionBytes() == ClusterSettings.RETENTION_BYTES_FROM_DISKS
+            ? RetentionBudget.INITIAL_BYTES
+            : settings.retentionBytes();
+    for (int outputId :
+        version3Retention.removeExpired(
+            settings.retentionMillis(), maxBytes, expiryMillis, nowMillis)) {
       getStreamsOf(outputId).forEach(stream -> stream.deleteFirst(outputId));
     }
   }
 
   private void add(PublishedWindows entry) {
-    version3Retention.add(entry, chunks);
+    long byteCount = entry.listChunkIds().stream().mapToLong(chunks::getLength).sum();
+    version3Retention.add(
+        entry.outputId(), entry.publishedMillis(), entry.parts().size(), byteCount);
     getStreamsOf(entry.outputId()).forEach(stream -> stream.add(entry));
   }
 

@@ -329,8 +329,7 @@ public final class SequencerState {
   }
 
   private boolean apply(Proposal proposal, StateListener listener) {
-    WireReader reader = new WireReader(proposal.command());
-    return applyCommand(reader.readWithVersion(entryVersion, CommandCodec::read), listener);
+    return applyCommand(proposal.decodeCommand(entryVersion), listener);
   }
 
   private boolean applyCommand(Command decoded, StateListener listener) {

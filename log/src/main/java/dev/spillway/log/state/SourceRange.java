@@ -2,7 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.migration.Version8SourceOffsets.Range;
+import dev.spillway.log.state.migration.Version8SourceOffsets.Range;
 import org.jspecify.annotations.Nullable;
 
 /**

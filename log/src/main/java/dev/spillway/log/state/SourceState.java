@@ -2,8 +2,8 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.migration.Version8SourceOffsets;
 import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.migration.Version8SourceOffsets;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,15 @@ final class SourceState {
   private @Nullable SourcePosition position;
 
   Optional<SourcePosition> findPosition() {
-    return Optional.ofNullable(position).or(oldOffsets::findPosition);
+    return Optional.ofNullable(position)
+        .or(
+            () ->
+                oldOffsets
+                    .findEnd()
+                    .map(
+                        end ->
+                            new SourcePosition(
+                                0, end.offset(), end.epoch(), SourcePosition.UNKNOWN_CHECKSUM)));
   }
 
   long getByteCount() {

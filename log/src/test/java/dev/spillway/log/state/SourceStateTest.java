@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.migration.Version8SourceOffsets.Range;
 import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.migration.Version8SourceOffsets.Range;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

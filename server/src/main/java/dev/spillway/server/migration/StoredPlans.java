@@ -7,9 +7,10 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.catalog.CatalogService;
 import dev.spillway.server.log.LogAccess;
-import dev.spillway.sql.PlanUpgrade;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
+import dev.spillway.sql.migration.PlanRefresh;
+import dev.spillway.sql.migration.PlanUpgrade;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
@@ -85,7 +86,8 @@ final class StoredPlans {
     boolean needsRefresh = needsUpgrade(state);
     return (planner, stored) -> {
       Catalog catalog = needsRewrite ? PlanUpgrade.upgradeCatalog(stored) : stored;
-      return createEdit(needsRefresh ? planner.refreshPlans(catalog) : catalog, MARKERS);
+      return createEdit(
+          needsRefresh ? PlanRefresh.refreshCatalog(planner, catalog) : catalog, MARKERS);
     };
   }
 

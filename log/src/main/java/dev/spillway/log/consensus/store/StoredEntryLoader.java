@@ -1,7 +1,7 @@
 package dev.spillway.log.consensus.store;
 
+import dev.spillway.log.migration.Version4Entries;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Version4Entries;
 import io.microraft.model.log.LogEntry;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -121,7 +121,7 @@ class ArchitectureTest {
     "log,       codec transport engine.batch engine.plan engine.stage",
     "worker,    codec transport.. engine engine.plan",
     "dataflow,  codec transport engine engine.batch engine.plan engine.spill engine.stage log log.state worker.protocol",
-    "server,    codec transport.. engine.batch engine.plan sql log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",
+    "server,    codec transport.. engine.batch engine.plan sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",
     "testkit,   ''",
     "cli,       transport.. worker worker.launcher server.. testkit..",
   })

@@ -1,8 +1,7 @@
-package dev.spillway.log.migration;
+package dev.spillway.log.state.migration;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.SourcePosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,8 @@ public final class Version8SourceOffsets {
   private static final int OBJECT_BYTES = 80;
   private static final int INTERVAL_BYTES = 88;
 
-  private record Position(int epoch, long offset) implements Comparable<Position> {
+  /** An offset within a leader epoch. */
+  public record Position(int epoch, long offset) implements Comparable<Position> {
     @Override
     public int compareTo(Position other) {
       return epoch == other.epoch
@@ -98,12 +98,9 @@ public final class Version8SourceOffsets {
   }
 
   /** Returns the end of the last interval of the highest leader epoch. */
-  public Optional<SourcePosition> findPosition() {
+  public Optional<Position> findEnd() {
     return Optional.ofNullable(endOffsetByStart.lastEntry())
-        .map(
-            last ->
-                new SourcePosition(
-                    0, last.getValue(), last.getKey().epoch(), SourcePosition.UNKNOWN_CHECKSUM));
+        .map(last -> new Position(last.getKey().epoch(), last.getValue()));
   }
 
   /** {@code range} must be new. */

@@ -1,5 +1,8 @@
-package dev.spillway.engine.json;
+package dev.spillway.engine.json.migration;
 
+import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.json.JsonDecoder;
+import dev.spillway.engine.json.JsonMember;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
@@ -10,13 +13,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules by which releases 0.1.0 and 0.2.0 rejected a valid JSON object for all views. They
  * identify the records that a window of such a release lacks. Each check throws {@link
  * DataException} for a rejected record.
  */
-final class EarlierInputRules {
+public final class EarlierInputRules {
   private static final Pattern VERSION_3_TIMESTAMP =
       Pattern.compile(
           "\\d{4}-\\d\\d-\\d\\d([Tt ]([01]\\d|2[0-3])(:[0-5]\\d){2}(\\.\\d+)?"
@@ -24,16 +28,38 @@ final class EarlierInputRules {
   private static final Set<String> VERSION_4_DEBEZIUM_NAMES =
       Set.of("before", "after", "op", "source", "ts_ms", "ts_us", "ts_ns", "transaction");
 
+  private final JsonDecoder decoder;
   private final ByteArena arena;
   private final JsonMember root;
 
-  EarlierInputRules(ByteArena arena, JsonMember root) {
-    this.arena = arena;
-    this.root = root;
+  public EarlierInputRules(JsonDecoder decoder) {
+    this.decoder = decoder;
+    arena = decoder.getArena();
+    root = decoder.getRoot();
+  }
+
+  /**
+   * Returns why the release with sequencer entry version {@code entryVersion}, from 3 to 5,
+   * rejected {@code text} for all views, or null. The content of {@code row} is then undefined.
+   */
+  public @Nullable String findReason(long text, int row, int entryVersion) {
+    int arenaSize = arena.getSize();
+    try {
+      switch (entryVersion) {
+        case 3 -> checkVersion3Types(decoder.findObject(text, false), root, row);
+        case 4 -> checkVersion4Envelopes(decoder.findObject(text, true));
+        default -> decoder.decode(text, row);
+      }
+      return null;
+    } catch (DataException e) {
+      return e.getReason();
+    } finally {
+      arena.setSize(arenaSize);
+    }
   }
 
   /** Release 0.1.0 converted no value to another type. Overwrites {@code row} of the vectors. */
-  void checkVersion3Types(long object, JsonMember owner, int row) {
+  private void checkVersion3Types(long object, JsonMember owner, int row) {
     JsonCursor cursor = new JsonCursor(arena);
     cursor.open(object);
     while (cursor.advance()) {
@@ -58,7 +84,7 @@ final class EarlierInputRules {
     boolean hasColumnType =
         switch (kind) {
           case BOOLEAN -> first == 't' || first == 'f';
-          case INT, BIGINT, DECIMAL, DOUBLE -> JsonScanner.isNumberStart(first);
+          case INT, BIGINT, DECIMAL, DOUBLE -> first == '-' || Character.isDigit(first);
           case STRING -> first == '"';
           case TIMESTAMP -> VERSION_3_TIMESTAMP.matcher(cursor.getText(value)).matches();
           default -> false;
@@ -75,7 +101,7 @@ final class EarlierInputRules {
   }
 
   /** Release 0.2.0 recognized an envelope by the members of the record alone. */
-  void checkVersion4Envelopes(long record) {
+  private void checkVersion4Envelopes(long record) {
     long object = record;
     while (true) {
       Map<String, Long> valueByName = readMembers(object);

@@ -1,4 +1,4 @@
-package dev.spillway.sql;
+package dev.spillway.sql.migration;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Catalog;
@@ -11,6 +11,11 @@ import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.Expressions;
+import dev.spillway.sql.SqlException;
+import dev.spillway.sql.SqlPlanner;
+import dev.spillway.sql.TimeFunctions;
+import dev.spillway.sql.Types;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +30,7 @@ import java.util.stream.Stream;
  * else than it did, so the new plan must equal the stored one except in how it computes logarithms,
  * converts epochs, and chooses the types of exact numbers.
  */
-final class PlanRefresh {
+public final class PlanRefresh {
   /**
    * A DECIMAL without a scale, in groups 1 and 2, or a literal, quoted name or comment to skip.
    * Release 0.1.0 read that type with a scale of 0, which its definitions keep.
@@ -46,15 +51,14 @@ final class PlanRefresh {
     ignoresExactTypes = streamReadings(sql).count() == 1;
   }
 
-  static Catalog refreshCatalog(Catalog stored, UserFunctions userFunctions) {
+  public static Catalog refreshCatalog(SqlPlanner planner, Catalog stored) {
     List<TableDefinition> tables =
-        stored.tables().stream().map(table -> refreshTable(table, stored, userFunctions)).toList();
+        stored.tables().stream().map(table -> refreshTable(table, stored, planner)).toList();
     Catalog context = new Catalog(stored.nextId(), tables, List.of(), stored.functions());
-    ViewCompiler compiler = new ViewCompiler(userFunctions);
     return new Catalog(
         stored.nextId(),
         tables,
-        stored.views().stream().map(view -> refreshView(view, context, compiler)).toList(),
+        stored.views().stream().map(view -> refreshView(view, context, planner)).toList(),
         stored.functions());
   }
 
@@ -71,14 +75,14 @@ final class PlanRefresh {
   }
 
   private static TableDefinition refreshTable(
-      TableDefinition stored, Catalog catalog, UserFunctions userFunctions) {
+      TableDefinition stored, Catalog catalog, SqlPlanner planner) {
     if (stored.computedColumns().stream()
         .allMatch(column -> column.expression().arguments().isEmpty())) {
       return stored;
     }
     PlanRefresh refresh = new PlanRefresh(stored.sql());
     return streamReadings(stored.sql())
-        .flatMap(sql -> tryCompileTable(stored, sql, catalog, userFunctions).stream())
+        .flatMap(sql -> tryCompileTable(stored, sql, catalog, planner).stream())
         .filter(
             table ->
                 table.columns().equals(stored.columns())
@@ -91,12 +95,10 @@ final class PlanRefresh {
   }
 
   private static Optional<TableDefinition> tryCompileTable(
-      TableDefinition stored, String sql, Catalog catalog, UserFunctions userFunctions) {
+      TableDefinition stored, String sql, Catalog catalog, SqlPlanner planner) {
     Catalog empty = new Catalog(stored.id(), List.of(), List.of(), catalog.functions());
     try {
-      return SqlPlanner.applyScript(new CatalogEditor(userFunctions, empty, true), sql)
-          .catalog()
-          .findTable(stored.name());
+      return planner.applyIdempotently(empty, sql).findTable(stored.name());
     } catch (SqlException e) {
       // A later release can refuse a statement whose plan keeps running.
       return Optional.empty();
@@ -104,13 +106,15 @@ final class PlanRefresh {
   }
 
   private static ViewDefinition refreshView(
-      ViewDefinition stored, Catalog catalog, ViewCompiler compiler) {
+      ViewDefinition stored, Catalog catalog, SqlPlanner planner) {
     PlanRefresh refresh = new PlanRefresh(stored.sql());
     TableDefinition table = catalog.findTable(stored.tableId()).orElseThrow();
     return streamReadings(stored.sql())
         .flatMap(
             sql ->
-                compiler.tryCompile(stored.withIdentity(stored.id(), sql), table, catalog).stream())
+                planner
+                    .tryCompileView(stored.withIdentity(stored.id(), sql), table, catalog)
+                    .stream())
         .map(view -> view.withIdentity(stored.id(), stored.sql()))
         .filter(
             view ->

@@ -1,7 +1,11 @@
-package dev.spillway.log.state;
+package dev.spillway.log.migration;
 
-import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.state.CatalogChange;
+import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.SequencerState;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +32,7 @@ public final class Version4Entries {
 
   private static Proposal shrinkProposal(Proposal proposal, int version, SequencerState state) {
     // An update of an older version is rejected whatever it holds.
-    if (new WireReader(proposal.command()).readWithVersion(version, CommandCodec::read)
-            instanceof Command.UpdateCatalog update
+    if (proposal.decodeCommand(version) instanceof Command.UpdateCatalog update
         && update.expectedVersion() <= state.getCatalogVersion()) {
       Catalog base = state.getCatalog();
       CatalogChange change = CatalogChange.between(base, update.change().applyTo(base));

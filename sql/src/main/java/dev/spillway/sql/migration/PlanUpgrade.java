@@ -1,4 +1,4 @@
-package dev.spillway.sql;
+package dev.spillway.sql.migration;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
@@ -17,6 +17,13 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.Aggregation;
+import dev.spillway.sql.Arguments;
+import dev.spillway.sql.BuiltinFunctions;
+import dev.spillway.sql.Expressions;
+import dev.spillway.sql.LogicFunctions;
+import dev.spillway.sql.TimeFunctions;
+import dev.spillway.sql.Types;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,4 +1,4 @@
-package dev.spillway.log.state;
+package dev.spillway.log.state.migration;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -11,8 +11,9 @@ import java.util.List;
  * The retention rule of entry version 3: one queue for all streams. Replaying those entries must
  * delete the same windows, because their chunks are gone from the disks.
  */
-final class Version3Retention {
+public final class Version3Retention {
   private static final int MAX_PART_COUNT = 100_000;
+  private static final long MIN_RETENTION_MILLIS = 30_000;
 
   private record Item(int outputId, long publishedMillis, int partCount, long byteCount) {}
 
@@ -20,9 +21,8 @@ final class Version3Retention {
   private long partCount;
   private long byteCount;
 
-  void add(PublishedWindows entry, ChunkTable chunks) {
-    long entryBytes = entry.listChunkIds().stream().mapToLong(chunks::getLength).sum();
-    add(new Item(entry.outputId(), entry.publishedMillis(), entry.parts().size(), entryBytes));
+  public void add(int outputId, long publishedMillis, int entryPartCount, long entryBytes) {
+    add(new Item(outputId, publishedMillis, entryPartCount, entryBytes));
   }
 
   private void add(Item item) {
@@ -32,17 +32,14 @@ final class Version3Retention {
   }
 
   /** Returns the output of each entry that is to be deleted, oldest first. */
-  List<Integer> removeExpired(ClusterSettings settings, long expiryMillis, long nowMillis) {
-    long maxBytes =
-        settings.retentionBytes() == ClusterSettings.RETENTION_BYTES_FROM_DISKS
-            ? RetentionBudget.INITIAL_BYTES
-            : settings.retentionBytes();
+  public List<Integer> removeExpired(
+      long retentionMillis, long maxBytes, long expiryMillis, long nowMillis) {
     List<Integer> outputIds = new ArrayList<>();
     while (!items.isEmpty()) {
       long publishedMillis = items.getFirst().publishedMillis;
       boolean isFull = partCount > MAX_PART_COUNT || byteCount > maxBytes;
-      if (expiryMillis - publishedMillis <= settings.retentionMillis()
-          && !(isFull && nowMillis - publishedMillis > ResultIndex.MIN_RETENTION_MILLIS)) {
+      if (expiryMillis - publishedMillis <= retentionMillis
+          && !(isFull && nowMillis - publishedMillis > MIN_RETENTION_MILLIS)) {
         break;
       }
       Item item = items.removeFirst();
@@ -53,13 +50,13 @@ final class Version3Retention {
     return outputIds;
   }
 
-  void clear() {
+  public void clear() {
     items.clear();
     partCount = 0;
     byteCount = 0;
   }
 
-  void restore(WireReader reader) {
+  public void restore(WireReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
       add(
           new Item(
@@ -70,7 +67,7 @@ final class Version3Retention {
     }
   }
 
-  void writeTo(WireWriter writer) {
+  public void writeTo(WireWriter writer) {
     writer.writeList(
         items,
         (item, target) ->
