@@ -1,5 +1,7 @@
 package dev.spillway.simulator;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
@@ -28,7 +30,7 @@ class RecomputationTest implements Checker {
               7000));
 
   private List<NodeProcess> nodes = List.of();
-  private int longWindowCount;
+  private final Set<Long> longWindowEnds = new HashSet<>();
   private long windowRecordCount;
 
   @Test
@@ -44,9 +46,10 @@ class RecomputationTest implements Checker {
   public void onPublished(PublishedWindows windows) {
     boolean isLongWindow =
         windows.windowMillis() == LONGEST_WINDOW_MILLIS && windows.acknowledgedCount() > 0;
-    // The first window with input may be partly empty.
-    if (isLongWindow && ++longWindowCount == 2) {
-      windowRecordCount = windows.acknowledgedCount();
+    // Every node reports each window.
+    if (!isLongWindow || !longWindowEnds.add(windows.getEndMillis())) { return; }
+    // The first window with input is partly empty, and the second can have the producers' backlog.
+    if (longWindowEnds.size() == 3) { windowRecordCount = windows.acknowledgedCount(); } else if (longWindowEnds.size() == 2) {
       nodes = simulation.getCluster().listNodes();
       NodeProcess follower =
           nodes.stream()
