@@ -1,6 +1,6 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.dataflow.combine.CombineStage;
+import dev.spillway.dataflow.combine.UnitCoordinator;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.BlockServer;
@@ -10,7 +10,7 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.memory.MemoryUsage;
-import dev.spillway.dataflow.merge.MergeStage;
+import dev.spillway.dataflow.merge.MergeCoordinator;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
@@ -34,8 +34,8 @@ final class Pipeline implements Exchange.Receiver {
   private final Exchange exchange;
   private final Outbox outbox;
   private final BlockServer blockServer;
-  private final CombineStage combineStage;
-  private final MergeStage mergeStage;
+  private final UnitCoordinator units;
+  private final MergeCoordinator merges;
 
   /** Pushes from nodes that have applied more of the log than this node has. */
   private final List<Push> deferredPushes = new ArrayList<>();
@@ -55,9 +55,9 @@ final class Pipeline implements Exchange.Receiver {
             config.maxMessageBytes());
     outbox = new Outbox(context, exchange);
     blockServer = new BlockServer(context, exchange, outbox);
-    combineStage =
-        new CombineStage(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
-    mergeStage = new MergeStage(context, outbox, exchange, config.resultChunkBytes());
+    units =
+        new UnitCoordinator(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
+    merges = new MergeCoordinator(context, outbox, exchange, config.resultChunkBytes());
   }
 
   int getIncarnation() {
@@ -65,27 +65,27 @@ final class Pipeline implements Exchange.Receiver {
   }
 
   void speculate(long chunkId, List<BatchDescriptor> batches) {
-    combineStage.speculate(chunkId, batches);
+    units.speculate(chunkId, batches);
   }
 
   void addInput(Slice slice, CoverUnit unit, InputChunk chunk) {
-    combineStage.addInput(slice, unit, chunk);
+    units.addInput(slice, unit, chunk);
   }
 
-  /** Brings every stage in line with the sequencer's state. */
+  /** Brings the units and merges in line with the sequencer's state. */
   void applyState() {
     int epoch = context.getMembership().getEpoch();
     boolean isNewMembership = epoch != appliedEpoch;
     appliedEpoch = epoch;
-    combineStage.applyState();
-    mergeStage.applyState(isNewMembership);
-    if (mergeStage.isOverMemoryLimit()) {
+    units.applyState();
+    merges.applyState(isNewMembership);
+    if (merges.isOverMemoryLimit()) {
       // A commit frees memory, and the next merge must not wait for the maintenance.
-      mergeStage.limitMemory(flowControlBytes);
+      merges.limitMemory(flowControlBytes);
     }
     if (isNewMembership) {
       outbox.pushToNewOwners();
-      combineStage.cancelMovedShards();
+      units.cancelMovedShards();
     }
     if (!deferredPushes.isEmpty()) {
       List<Push> pushes = List.copyOf(deferredPushes);
@@ -97,10 +97,10 @@ final class Pipeline implements Exchange.Receiver {
 
   /** Frees what has committed, and keeps the rest within the memory limit. */
   void runMaintenance() {
-    combineStage.runMaintenance();
+    units.runMaintenance();
     outbox.removeCommitted();
-    mergeStage.resumeResults();
-    mergeStage.limitMemory(flowControlBytes);
+    merges.resumeResults();
+    merges.limitMemory(flowControlBytes);
   }
 
   void receive(int senderId, ByteBuffer message) {
@@ -137,12 +137,12 @@ final class Pipeline implements Exchange.Receiver {
 
   @Override
   public void onAcknowledgement(int senderId, List<ContributionId> ids) {
-    ids.forEach(id -> mergeStage.acknowledge(senderId, id));
+    ids.forEach(id -> merges.acknowledge(senderId, id));
   }
 
   @Override
   public void onHeartbeat(int senderId, long timeMillis) {
-    mergeStage.recordHeartbeat(senderId, timeMillis);
+    merges.recordHeartbeat(senderId, timeMillis);
   }
 
   @Override
@@ -152,20 +152,20 @@ final class Pipeline implements Exchange.Receiver {
 
   @Override
   public void onBlock(int senderId, BlockId id, ByteBuffer rows) {
-    mergeStage.addBlock(senderId, id, rows);
+    merges.addBlock(senderId, id, rows);
   }
 
   /** Adds all memory that this incarnation holds to {@code usage}. */
   void addMemoryUsage(MemoryUsage usage) {
     usage.addSharedBytes(deferredBytes + context.computeQueue().getQueuedBytes());
     context.memory().pool().addUsage(usage);
-    combineStage.addMemoryUsage(usage);
-    mergeStage.addMemoryUsage(usage);
+    units.addMemoryUsage(usage);
+    merges.addMemoryUsage(usage);
   }
 
   void close() {
     context.computeQueue().close();
-    combineStage.cancelAll();
+    units.cancelAll();
   }
 
   /** Starts to compute a contribution. Returns whether that is under way. */
@@ -173,9 +173,9 @@ final class Pipeline implements Exchange.Receiver {
     PendingStage stage = new Assignment(context.getState()).findPendingStage(id.target());
     return stage != null
         && switch (id.source()) {
-          case Source.UnitPart part -> combineStage.compute(stage.getInterval(), part);
+          case Source.UnitPart part -> units.compute(stage.getInterval(), part);
           case Source.StageOutput(int stageIndex, int group) ->
-              mergeStage.hedge(id.target().withStage(stageIndex, group));
+              merges.hedge(id.target().withStage(stageIndex, group));
         };
   }
 
@@ -188,9 +188,9 @@ final class Pipeline implements Exchange.Receiver {
     } else if (push.isBackup) {
       outbox.addBackups(push.contributions);
     } else if (context.computeQueue().canAcceptContributions()) {
-      push.contributions.forEach(contribution -> mergeStage.add(push.senderId, contribution));
+      push.contributions.forEach(contribution -> merges.add(push.senderId, contribution));
     } else {
-      push.contributions.forEach(contribution -> mergeStage.repeatRequest(contribution.id()));
+      push.contributions.forEach(contribution -> merges.repeatRequest(contribution.id()));
     }
   }
 

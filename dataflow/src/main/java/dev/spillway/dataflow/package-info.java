@@ -3,9 +3,9 @@
  * point.
  *
  * <pre>
- * router -> CombineStage -> Outbox ==(Exchange)==> MergeStage -> log
- *           one table per   kept until the         one table per
- *           cover unit      result commits         key group
+ * router -> UnitCoordinator -> Outbox ==(Exchange)==> MergeCoordinator -> log
+ *           one table per      kept until the         one table per
+ *           cover unit         result commits         stage and group
  * </pre>
  *
  * <p>Control logic runs on the node's main loop, and tables are touched only on its compute thread.

@@ -145,7 +145,7 @@ public final class AdmissionController implements Admission {
     Map<Integer, Long> endMillisByTableId = new HashMap<>();
     WaitingViews waitingViews = log.getState().getWaitingViews();
     for (PendingInterval interval : waitingViews.listActiveIntervals()) {
-      if (!waitingViews.contains(interval.outputId().encode())) {
+      if (!waitingViews.contains(interval.outputId())) {
         endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
       }
     }

@@ -3,6 +3,7 @@ package dev.spillway.dataflow.combine;
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -39,7 +40,7 @@ final class ScanPlanner {
    * @param outputIds the outputs that take their contributions from it
    * @param expensiveViewIds the views whose cost per record has no bound
    */
-  record Scan(TablePlan plan, Set<Integer> outputIds, Set<Integer> expensiveViewIds) {}
+  record Scan(TablePlan plan, Set<OutputId> outputIds, Set<OutputId> expensiveViewIds) {}
 
   ScanPlanner(Clock clock) {
     this.clock = clock;
@@ -77,7 +78,7 @@ final class ScanPlanner {
    * views always stay together, so that executors see few different plans.
    */
   List<Scan> listScans(Slice slice) {
-    Set<Integer> pendingIds = slice.listPendingOutputIds();
+    Set<OutputId> pendingIds = slice.listPendingOutputIds();
     boolean isJoint = isJoint(slice);
     boolean isSeparated = !isJoint && isSeparated(slice.tableId());
     boolean hasSeveralPools = UdfPool.groupViews(slice.plan().views()).size() > 1;
@@ -86,9 +87,9 @@ final class ScanPlanner {
     for (ViewDefinition view : slice.plan().views()) {
       List<Expression> calls = listExpensiveCalls(view);
       boolean canShare = !isSeparated && !(hasSeveralPools && view.callsUdf());
-      if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.id()))) {
+      if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.getOutputId()))) {
         sharedViews.add(view);
-      } else if (pendingIds.contains(view.id())) {
+      } else if (pendingIds.contains(view.getOutputId())) {
         // Views with the same calls stay together, because an executor evaluates a call once.
         Object key = isSeparated ? calls : UdfPool.forViews(List.of(view));
         viewsByScanKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(view);
@@ -113,21 +114,22 @@ final class ScanPlanner {
   }
 
   private static boolean isJoint(Slice slice) {
-    return slice.hasJointDeadLetters() && slice.listPendingOutputIds().contains(-slice.tableId());
+    return slice.hasJointDeadLetters()
+        && slice.listPendingOutputIds().contains(new OutputId.DeadLetters(slice.tableId()));
   }
 
   private static Scan createScan(
       Slice slice, List<ViewDefinition> views, boolean hasTableDeadLetters) {
-    Set<Integer> outputIds = new HashSet<>();
-    Set<Integer> expensiveViewIds = new HashSet<>();
+    Set<OutputId> outputIds = new HashSet<>();
+    Set<OutputId> expensiveViewIds = new HashSet<>();
     for (ViewDefinition view : views) {
-      outputIds.add(view.id());
+      outputIds.add(view.getOutputId());
       if (!listExpensiveCalls(view).isEmpty()) {
-        expensiveViewIds.add(view.id());
+        expensiveViewIds.add(view.getOutputId());
       }
     }
     if (hasTableDeadLetters) {
-      outputIds.add(-slice.tableId());
+      outputIds.add(new OutputId.DeadLetters(slice.tableId()));
     }
     TablePlan whole = slice.plan();
     TablePlan plan = views.size() == whole.views().size() ? whole : whole.withViews(views);

@@ -54,7 +54,7 @@ final class UnitJob implements JobListener {
   private final ScanPlanner.Scan scan;
 
   /** The outputs of the scan that no other job has taken over. */
-  private final Set<Integer> outputIds;
+  private final Set<OutputId> outputIds;
 
   private final UnitTable table;
   private final Job job;
@@ -192,7 +192,7 @@ final class UnitJob implements JobListener {
   }
 
   /** Returns whether this job will still send the contributions of a part to an output. */
-  boolean computes(Slice otherSlice, UnitPart otherPart, int outputId) {
+  boolean computes(Slice otherSlice, UnitPart otherPart, OutputId outputId) {
     return !isFinished
         && slice == otherSlice
         && part.equals(otherPart)
@@ -200,7 +200,7 @@ final class UnitJob implements JobListener {
   }
 
   /** Leaves outputs to another job. Returns whether this job had any of them. */
-  boolean releaseOutputs(Set<Integer> releasedIds) {
+  boolean releaseOutputs(Set<OutputId> releasedIds) {
     return outputIds.removeAll(releasedIds);
   }
 
@@ -373,7 +373,7 @@ final class UnitJob implements JobListener {
   /** Returns the windows and panes that still wait for this job. */
   private List<PendingInterval> listIntervals() {
     return slice.listIncompleteIntervals().stream()
-        .filter(interval -> outputIds.contains(interval.outputId().encode()))
+        .filter(interval -> outputIds.contains(interval.outputId()))
         .toList();
   }
 

@@ -9,7 +9,7 @@ import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;
 import java.util.concurrent.TimeUnit;
 
-/** One incarnation's identity and view of the cluster, shared by its stages. Main loop only. */
+/** One incarnation's identity and view of the cluster, shared by its dataflow. Main loop only. */
 public record NodeContext(
     ReplicatedLog log,
     Clock clock,

@@ -42,6 +42,10 @@ public record ViewDefinition(
     outputs = List.copyOf(outputs);
   }
 
+  public OutputId getOutputId() {
+    return new OutputId.Rows(id);
+  }
+
   public Distribution getDistribution() {
     if (groupKeys.isEmpty()) {
       return Distribution.SINGLE;

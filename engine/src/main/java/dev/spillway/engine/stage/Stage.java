@@ -93,7 +93,7 @@ public sealed interface Stage {
 
   /** Returns the section of the partials that this stage's table holds. */
   default OutputId getStateId() {
-    return new OutputId.Rows(findView().orElseThrow().id());
+    return findView().orElseThrow().getOutputId();
   }
 
   /** Returns the view whose groups this stage's table holds. Dead letters have none. */

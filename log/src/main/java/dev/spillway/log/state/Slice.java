@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -96,10 +97,10 @@ public final class Slice {
     return intervals.stream().filter(interval -> !interval.isComplete()).toList();
   }
 
-  /** Returns the encoded output ids of {@link #listIncompleteIntervals}. */
-  public Set<Integer> listPendingOutputIds() {
+  /** Returns the output ids of {@link #listIncompleteIntervals}. */
+  public Set<OutputId> listPendingOutputIds() {
     return listIncompleteIntervals().stream()
-        .map(interval -> interval.outputId().encode())
+        .map(PendingInterval::outputId)
         .collect(Collectors.toSet());
   }
 
@@ -114,10 +115,10 @@ public final class Slice {
 
   /** Removes the views that have counted the slice from its plan, so that they reject no record. */
   void removeCompleteViews() {
-    Set<Integer> pendingIds = listPendingOutputIds();
+    Set<OutputId> pendingIds = listPendingOutputIds();
     plan =
         plan.withViews(
-            plan.views().stream().filter(view -> pendingIds.contains(view.id())).toList());
+            plan.views().stream().filter(view -> pendingIds.contains(view.getOutputId())).toList());
   }
 
   void setPlan(TablePlan rebound) {

@@ -1,7 +1,6 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.batch.BatchRange;
-import dev.spillway.engine.plan.OutputId;
 import java.util.List;
 
 /**
@@ -42,7 +41,7 @@ final class UnfinishedDeadLetters {
   private static boolean hasResult(
       WindowTable windows, List<PendingInterval> committedParts, Slice slice) {
     return slice.plan().views().stream()
-            .flatMap(view -> windows.findNextWindowStart(new OutputId.Rows(view.id())).stream())
+            .flatMap(view -> windows.findNextWindowStart(view.getOutputId()).stream())
             .anyMatch(unpublishedMillis -> unpublishedMillis > slice.startMillis())
         || committedParts.stream()
             .anyMatch(

@@ -38,13 +38,14 @@ public final class WaitingViews {
     return viewIds.isEmpty();
   }
 
-  public boolean contains(int viewId) {
-    return viewIds.contains(viewId);
+  public boolean contains(OutputId outputId) {
+    return outputId instanceof OutputId.Rows(int viewId) && viewIds.contains(viewId);
   }
 
   /** Returns whether the plan of {@code slice} has a waiting view. */
   public boolean isAnyInPlan(Slice slice) {
-    return !isEmpty() && slice.plan().views().stream().anyMatch(view -> contains(view.id()));
+    return !isEmpty()
+        && slice.plan().views().stream().anyMatch(view -> contains(view.getOutputId()));
   }
 
   /** As {@link WindowTable#listIncompleteIntervals}, but only the oldest of each waiting view. */
@@ -54,7 +55,7 @@ public final class WaitingViews {
     }
     List<PendingInterval> intervals = new ArrayList<>();
     for (OutputState output : windows.listOutputs()) {
-      boolean isWaiting = output.getId() instanceof OutputId.Rows rows && contains(rows.viewId());
+      boolean isWaiting = contains(output.getId());
       intervals.addAll(output.listIncompleteIntervals(isWaiting ? ACTIVE_MILLIS : Long.MAX_VALUE));
     }
     return intervals;

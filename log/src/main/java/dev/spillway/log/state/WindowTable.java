@@ -209,7 +209,7 @@ public final class WindowTable {
     }
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
-        OutputId outputId = new OutputId.Rows(view.id());
+        OutputId outputId = view.getOutputId();
         OutputState.Version version = OutputState.Version.forView(view, settings);
         TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
         TableInput input = Objects.requireNonNull(tables.get(table.id()));

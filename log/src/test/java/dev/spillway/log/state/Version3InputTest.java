@@ -4,6 +4,7 @@ import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -24,12 +25,13 @@ class Version3InputTest {
     commitAsVersion3(2);
     commitAsVersion3(-TABLE_ID);
     Slice slice = sequencer.state.getWindows().getSlices().iterator().next();
-    assertThat(slice.listPendingOutputIds()).containsExactly(perMinute.id());
+    assertThat(slice.listPendingOutputIds()).containsExactly(new OutputId.Rows(perMinute.id()));
 
     sequencer.entryVersion = SequencerEntry.VERSION;
     sequencer.advanceTo(startMillis + 5_000);
 
-    assertThat(slice.listPendingOutputIds()).containsOnly(perMinute.id(), -TABLE_ID);
+    assertThat(slice.listPendingOutputIds())
+        .containsOnly(new OutputId.Rows(perMinute.id()), new OutputId.DeadLetters(TABLE_ID));
     assertThat(slice.plan().views()).containsExactly(perMinute);
     assertThat(sequencer.append(ProducerKey.ANONYMOUS, 1, 0).isAcknowledged()).isFalse();
     sequencer.applyAsLeader(new Command.FinishDeadLetterImport());

@@ -46,7 +46,7 @@ class WaitingViewsTest {
         .map(interval -> interval.startMillis() - startMillis)
         .containsExactly(0L, 1_000L, 2_000L);
     for (int index = 0; index < 6; index++) {
-      assertThat(waitingViews.contains(VIEW_ID)).isTrue();
+      assertThat(waitingViews.contains(new OutputId.Rows(VIEW_ID))).isTrue();
       log.commitResult(VIEW_ID, startMillis + 1_000L * index, 1, 1);
     }
     assertThat(waitingViews.isEmpty()).isTrue();

@@ -85,7 +85,7 @@ final class StatusReader {
     for (NodeStatus node : nodes) {
       for (Stall stall : node.report().stalls()) {
         stall.viewIds().stream()
-            .filter(state.getWaitingViews()::contains)
+            .filter(viewId -> state.getWaitingViews().contains(new OutputId.Rows(viewId)))
             .flatMap(viewId -> state.getCatalog().findView(viewId).stream())
             .forEach(
                 view ->
@@ -126,8 +126,7 @@ final class StatusReader {
         published.isEmpty()
             ? 0
             : published.getLast().publishedMillis() - published.getLast().getEndMillis();
-    long nextEnd =
-        state.getWindows().findNextWindowEnd(new OutputId.Rows(view.id())).orElse(nowMillis);
+    long nextEnd = state.getWindows().findNextWindowEnd(view.getOutputId()).orElse(nowMillis);
     return Math.max(0, Math.max(latestDelay, nowMillis - nextEnd));
   }
 }

@@ -1,7 +1,5 @@
 package dev.spillway.simulator;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
@@ -10,7 +8,9 @@ import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.environment.DelayDistribution;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Kills a node just before the end of a window of 2 s, in virtual time. */
@@ -47,9 +47,13 @@ class RecomputationTest implements Checker {
     boolean isLongWindow =
         windows.windowMillis() == LONGEST_WINDOW_MILLIS && windows.acknowledgedCount() > 0;
     // Every node reports each window.
-    if (!isLongWindow || !longWindowEnds.add(windows.getEndMillis())) { return; }
+    if (!isLongWindow || !longWindowEnds.add(windows.getEndMillis())) {
+      return;
+    }
     // The first window with input is partly empty, and the second can have the producers' backlog.
-    if (longWindowEnds.size() == 3) { windowRecordCount = windows.acknowledgedCount(); } else if (longWindowEnds.size() == 2) {
+    if (longWindowEnds.size() == 3) {
+      windowRecordCount = windows.acknowledgedCount();
+    } else if (longWindowEnds.size() == 2) {
       nodes = simulation.getCluster().listNodes();
       NodeProcess follower =
           nodes.stream()

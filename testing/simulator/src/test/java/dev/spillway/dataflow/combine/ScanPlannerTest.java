@@ -3,6 +3,7 @@ package dev.spillway.dataflow.combine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.Slice;
@@ -118,7 +119,7 @@ class ScanPlannerTest {
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
     ScanPlanner planner = new ScanPlanner(Clock.SYSTEM);
-    Set<Integer> outputIds = planner.listScans(slice).getFirst().outputIds();
+    Set<OutputId> outputIds = planner.listScans(slice).getFirst().outputIds();
 
     List<Integer> scanCounts = new ArrayList<>();
     while (planner.tryDivide(slice, planner.listScans(slice).getFirst())) {

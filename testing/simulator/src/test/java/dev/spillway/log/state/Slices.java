@@ -1,7 +1,6 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 
@@ -17,7 +16,7 @@ public final class Slices {
   public static void addPendingWindow(Slice slice, ViewDefinition view) {
     OutputState.Version version =
         OutputState.Version.forView(view, ClusterSettings.forNodeCount(1));
-    new OutputState(new OutputId.Rows(view.id()), view.name(), version, 0)
+    new OutputState(view.getOutputId(), view.name(), version, 0)
         .getOrCreateWindow(slice.startMillis(), KeyGroups.SINGLE)
         .addSlice(slice);
   }

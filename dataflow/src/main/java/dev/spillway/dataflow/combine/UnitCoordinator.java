@@ -6,6 +6,7 @@ import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
@@ -22,7 +23,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Runs the {@link UnitJob}s for this node's own input, and for shards that owners ask for. */
-public final class CombineStage {
+public final class UnitCoordinator {
   /** A job that runs this long after its input was complete is late. */
   private static final long LATE_MILLIS = 200;
 
@@ -66,13 +67,13 @@ public final class CombineStage {
   private final List<UnitJob> jobs = new ArrayList<>();
 
   /** When this node's own input of each output was last late. */
-  private final Map<Integer, Long> lastLateMillisByOutputId = new HashMap<>();
+  private final Map<OutputId, Long> lastLateMillisByOutputId = new HashMap<>();
 
   /** The own jobs whose slice is open. */
   private final List<UnitJob> openJobs = new ArrayList<>();
 
   /** {@code maxKeyCount} is the limit of the keys that one table may hold for an open window. */
-  public CombineStage(NodeContext context, JobRunner runner, Outbox outbox, long maxKeyCount) {
+  public UnitCoordinator(NodeContext context, JobRunner runner, Outbox outbox, long maxKeyCount) {
     this.context = context;
     Speculator speculator = new Speculator(runner, context.metrics());
     dependencies =
@@ -147,7 +148,7 @@ public final class CombineStage {
     if (slice == null || unit == null) {
       return false;
     }
-    int outputId = interval.outputId().encode();
+    OutputId outputId = interval.outputId();
     for (UnitJob job : jobs) {
       if (job.computes(slice, part, outputId)) {
         return isProgressing(job);
@@ -208,12 +209,12 @@ public final class CombineStage {
     for (UnitJob job : jobs) {
       if (job.getPart().isWhole()
           && isLate(job)
-          && job.getScan().outputIds().contains(interval.outputId().encode())) {
+          && job.getScan().outputIds().contains(interval.outputId())) {
         return false;
       }
     }
     return context.getState().getTimeMillis() - slice.endMillis() > UNLIMITED_HEDGE_MILLIS
-        || (!lastLateMillisByOutputId.containsKey(interval.outputId().encode())
+        || (!lastLateMillisByOutputId.containsKey(interval.outputId())
             && budget.trySpend(part.getRecordCount(unit)));
   }
 
@@ -261,7 +262,7 @@ public final class CombineStage {
   private void replanJob(UnitJob job) {
     Slice slice = job.getSlice();
     ScanPlanner.Scan scan = job.getScan();
-    Set<Integer> pendingIds = slice.listPendingOutputIds();
+    Set<OutputId> pendingIds = slice.listPendingOutputIds();
     if (Collections.disjoint(scan.outputIds(), pendingIds)) {
       cancel(job);
       return;

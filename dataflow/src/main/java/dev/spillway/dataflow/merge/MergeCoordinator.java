@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Runs a {@link GroupMerge} for each target that this node owns, or repeats for a late owner. */
-public final class MergeStage {
+public final class MergeCoordinator {
   private static final long POLL_INTERVAL_NANOS = 5_000_000;
 
   /**
@@ -70,7 +70,8 @@ public final class MergeStage {
       long paneCount,
       boolean isClosed) {}
 
-  public MergeStage(NodeContext context, Outbox outbox, Exchange exchange, int resultChunkBytes) {
+  public MergeCoordinator(
+      NodeContext context, Outbox outbox, Exchange exchange, int resultChunkBytes) {
     this.context = context;
     this.exchange = exchange;
     dependencies =
