@@ -84,6 +84,8 @@ class StallTest {
 
   @Test
   void shortStallsAreReportedWhileTheyRecur() {
+    // As the next slice's job does, this keeps the plan registered.
+    node.openJob(PLAN, Long.MAX_VALUE);
     for (long offset = 0; offset < 3; offset++) {
       assertThat(listStalls()).isEmpty();
       node.poisonByOffset.put(offset, Poison.FAILED_INITIALIZER);
