@@ -55,10 +55,11 @@ class ImportedDeadLettersTest {
     assertThat(encodeState().remaining()).isLessThan(2_100_000);
   }
 
-  @Test
-  void upgradeMarksTheInputOfALateViewWhoseTableHasCommittedItsDeadLetters() {
+  @ParameterizedTest
+  @ValueSource(ints = {5, 8})
+  void upgradeMarksTheInputOfALateViewWhoseTableHasCommittedItsDeadLetters(int entryVersion) {
     SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
-    sequencer.entryVersion = 5;
+    sequencer.entryVersion = entryVersion;
     long startMillis = sequencer.timeMillis;
     sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
     sequencer.advanceTo(startMillis + 1_000);
@@ -69,6 +70,9 @@ class ImportedDeadLettersTest {
     sequencer.advanceTo(startMillis + 9_000);
 
     assertThat(sequencer.state.isImportingDeadLetters()).isTrue();
+    long endMillis = List.copyOf(sequencer.state.getWindows().getSlices()).getLast().endMillis();
+    assertThat(UpgradedInput.listAll(sequencer.state))
+        .containsExactly(new UpgradedInput(TABLE_ID, 2, startMillis, endMillis));
     BatchRange range = new BatchRange(ByteBuffer.allocate(0), 0, 0, 0, 8, 0, 8, null);
     assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
         .extracting(BatchRange::recordCount, BatchRange::poisonReasons)
@@ -95,25 +99,6 @@ class ImportedDeadLettersTest {
     assertThat(sequencer.state.getImportedDeadLetters().markRanges(TABLE_ID, List.of(range)))
         .extracting(BatchRange::recordCount, BatchRange::getEarlierRulesVersion)
         .containsExactly(tuple(5, 5), tuple(3, 0));
-  }
-
-  @Test
-  void upgradeRecordsTheUnfinishedInputOfEachView() {
-    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.createView(2, 1_000));
-    sequencer.entryVersion = 8;
-    long startMillis = sequencer.timeMillis;
-    sequencer.append(ProducerKey.ANONYMOUS, 5, 0);
-    sequencer.advanceTo(startMillis + 1_000);
-    sequencer.commitResult(-TABLE_ID, startMillis, 1, 5);
-    sequencer.append(ProducerKey.ANONYMOUS, 3, 0);
-
-    sequencer.entryVersion = SequencerEntry.VERSION;
-    sequencer.advanceTo(startMillis + 9_000);
-
-    assertThat(sequencer.state.isImportingDeadLetters()).isTrue();
-    long endMillis = List.copyOf(sequencer.state.getWindows().getSlices()).getLast().endMillis();
-    assertThat(UpgradedInput.listAll(sequencer.state))
-        .containsExactly(new UpgradedInput(TABLE_ID, 2, startMillis, endMillis));
   }
 
   @ParameterizedTest

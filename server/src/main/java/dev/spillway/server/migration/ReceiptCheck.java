@@ -14,7 +14,6 @@ import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.Window;
 import dev.spillway.server.log.LogAccess;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,16 +57,21 @@ record ReceiptCheck(LogAccess log, ResultStreams results) {
     try {
       List<UpgradedInput> inputs = log.read(UpgradedInput::listAll).join();
       while (!inputs.isEmpty() && !log.isRemoved()) {
-        inputs.forEach(this::tryCheck);
+        for (UpgradedInput input : inputs) {
+          tryCheck(input);
+        }
         Thread.sleep(POLL_INTERVAL);
         inputs = log.read(UpgradedInput::listAll).join();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    } catch (IOException | RuntimeException e) {
+      // A failed check must not end the node at each start.
+      LOG.error("Cannot compare receipts with dead letters; the next start tries again", e);
     }
   }
 
-  private void tryCheck(UpgradedInput input) {
+  private void tryCheck(UpgradedInput input) throws IOException {
     try {
       Optional<Names> names = log.read(state -> findNames(state, input)).join();
       if (names.isEmpty()) {
@@ -84,8 +88,6 @@ record ReceiptCheck(LogAccess log, ResultStreams results) {
         throw e;
       }
       LOG.debug("Cannot check the receipts of {} yet", input, e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 

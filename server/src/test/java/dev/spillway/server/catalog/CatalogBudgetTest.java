@@ -53,7 +53,7 @@ class CatalogBudgetTest {
     return new SqlPlanner(getClass().getClassLoader())
         .apply(
             Catalog.EMPTY,
-            "CREATE FUNCTION parse_flag AS 'dev.spillway.server.node.CatalogBudgetTest$Functions.parseFlag';"
+            "CREATE FUNCTION parse_flag AS 'dev.spillway.server.catalog.CatalogBudgetTest$Functions.parseFlag';"
                 + IntStream.range(0, tableCount)
                     .mapToObj(tableSql::formatted)
                     .collect(Collectors.joining()));
