@@ -17,14 +17,14 @@ Only the last was built. With the earlier owners, `bin/simulate delay --seeds 3`
 
 | Class | Says |
 |---|---|
-| `engine.stage.Stage`, one record per kind | Its inputs, its `Spread`, its `Cost`, how rows enter its table, and how it ends: `Committing.finish` or `Forwarding.forward` |
+| `engine.stage.Stage`, one class per kind | Its inputs, its `Spread`, its `Cost`, how rows enter its table, and how it ends: `Committing.finish` or `Forwarding.forward`, and their forms for a spilled table |
 | `StageGraph` | The stages of a window, a pane or a second of dead letters. `explain` prints any graph |
 | `StageInput`, and one `MergeInput` for each | What a merge waits for: `Units`, `Panes` or `Upstream` |
 | `log.state.PendingInterval`: `ViewWindow`, `Pane`, `DeadLetterWindow` | Which slices and chunks are retained, when results are final, and what is published |
 | `PendingStage` | The groups of one stage of one interval, their record counts, and whether each is pending |
 | `GroupMerge`, `SourceRequests`, `Outbox`, `OwnerMonitor`, `ResultSender` | Coverage, hedging, standbys and commits. None of them names a kind of stage |
 
-A new **stage** is a record and a line in `StageGraph`. A new **input** is a record in `StageInput` and a `MergeInput`; the compiler then shows its two switches, in `GroupMerge` and `PlanExplainer`.
+A new **stage** is a class and a line in `StageGraph`. A new **input** is a record in `StageInput` and a `MergeInput`; the compiler then shows its two switches, in `GroupMerge` and `PlanExplainer`.
 A new **interval** is a subclass and an `IntervalId`.
 
 What the present kinds did not need, and so is still missing:
@@ -43,7 +43,7 @@ None of these is built, so treat them as first drafts. Each ends with a view in 
 ### Long state, for all that follow
 
 1. **State.** Add `RunningState`, one table per view and key group, in a registry that outlives intervals, beside the merges of `MergeCoordinator`. It holds the end of the last pane that it contains.
-   It is a cache: any node can rebuild it from a checkpoint and the later panes. Register it with the memory pool.
+   It is a cache: any node can rebuild it from a checkpoint and the later panes. It is a `Spillable` with an account in the memory pool.
 2. **Input.** Add `StageInput.State` and `StateInput`. `isFinished` holds once the state has reached the previous step, and `poll` loads what is missing, as `PaneReader` does.
 3. **Only committed panes enter the state.** A result can be discarded (`generation`), so a step merges its own units into a separate table, and finishes from both. Apply that table to the state when its pane commits.
 4. **Checkpoints.** Add the interval `Checkpoint(view, endMillis)`, whose one `Committing` stage reads `State`. It thereby gets chunks, hedging and first-commit-wins. Its chunks are in `ChunkTable`, so repair, drains and backups cover them.

@@ -6,24 +6,12 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.ObjIntConsumer;
 
 /** Merges a window's panes and last units, and forwards the best groups of each key group. */
-public record CandidateStage(ViewDefinition view) implements Stage.Forwarding {
-  @Override
-  public String getName() {
-    return "candidates";
-  }
-
-  @Override
-  public Optional<ViewDefinition> findView() {
-    return Optional.of(view);
-  }
-
-  @Override
-  public List<StageInput> listInputs() {
-    return List.of(new StageInput.Units(), new StageInput.Panes());
+final class CandidateStage extends ViewStage implements Stage.Forwarding {
+  CandidateStage(ViewDefinition view) {
+    super("candidates", view, new StageInput.Units(), new StageInput.Panes());
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.Optional;
  *
  * @param definitionId the id of the table or view
  */
-public record DeadLetterStage(int definitionId, boolean isOfView) implements Stage.Committing {
+record DeadLetterStage(int definitionId, boolean isOfView) implements Stage.Committing {
   @Override
   public String getName() {
     return "dead letters";

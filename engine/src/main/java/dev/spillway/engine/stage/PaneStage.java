@@ -7,23 +7,11 @@ import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
 import java.util.List;
-import java.util.Optional;
 
 /** Merges the units of one second of a longer window, and commits their unfinalized groups. */
-public record PaneStage(ViewDefinition view) implements Stage.Committing {
-  @Override
-  public String getName() {
-    return "pane";
-  }
-
-  @Override
-  public Optional<ViewDefinition> findView() {
-    return Optional.of(view);
-  }
-
-  @Override
-  public List<StageInput> listInputs() {
-    return List.of(new StageInput.Units());
+final class PaneStage extends ViewStage implements Stage.Committing {
+  PaneStage(ViewDefinition view) {
+    super("pane", view, new StageInput.Units());
   }
 
   @Override

@@ -4,26 +4,13 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.Optional;
 
 /**
  * Ranks the output of the {@link CandidateStage} at {@code upstreamIndex}, and commits the rows.
  */
-public record RankingStage(ViewDefinition view, int upstreamIndex) implements Stage.Committing {
-  @Override
-  public String getName() {
-    return "ranking";
-  }
-
-  @Override
-  public Optional<ViewDefinition> findView() {
-    return Optional.of(view);
-  }
-
-  @Override
-  public List<StageInput> listInputs() {
-    return List.of(new StageInput.Upstream(upstreamIndex));
+final class RankingStage extends ViewStage implements Stage.Committing {
+  RankingStage(ViewDefinition view, int upstreamIndex) {
+    super("ranking", view, new StageInput.Upstream(upstreamIndex));
   }
 
   /** The keys of its groups are those of the top-k's PARTITION BY. */
