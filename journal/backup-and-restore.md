@@ -34,6 +34,19 @@ A view's event id is a time, and a window that was open at the backup has the sa
 
 Publishing the lost windows as empty would cost one receipt each, 86,400 per view and day, and would state that they had no input. They are skipped.
 
+## Windows that overlap the lost time
+
+At first such a window kept its bounds. A 10-second window was published with 1,040 of its 4,420 acknowledged events, and neither its rows nor its receipt showed that.
+
+| Option | Verdict |
+|---|---|
+| Do not publish it | Discards acknowledged events, also up to a whole window of those that arrive after the restore |
+| A flag in the receipt and in the HTTP event | A Kafka reader of the rows cannot see it, and the rows stay wrong |
+| End it at the lost time, and start another after that | Chosen. Every row is right for the bounds that it states |
+
+The lost time ends at the first entry, and not before the next whole second after the backup. With clocks that are behind, new input would otherwise join a slice of the truncated window.
+Entries can share a millisecond, so the backup's last one can lack events. Excluding it would need a recount of committed panes.
+
 ## Preparing several machines
 
 An id derived from the backup and the seeds would need no second step, but two restores of one backup could then exchange disks. Nodes without an id could join the old cluster.

@@ -3,18 +3,23 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * The end offsets of dropped views, by name. A Kafka consumer knows a topic only by its name, so it
- * would apply its old position to a new view whose offsets started at 0, and skip rows.
+ * would apply its old position to a new view whose offsets started at 0, and skip rows. Their gaps
+ * stay too, because a position in one must remain an error.
  */
 final class DroppedOffsets {
   private static final int MAX_NAME_COUNT = 4_096;
 
   private final SequencedMap<String, List<Long>> offsetsByName = new LinkedHashMap<>();
+  private final Map<String, List<OffsetGap>> gapsByName = new HashMap<>();
 
   void addStream(String name, ResultStream stream) {
     List<Long> offsets = new ArrayList<>();
@@ -24,9 +29,20 @@ final class DroppedOffsets {
     // An earlier view of that name may have had more partitions.
     offsets.addAll(getOffsets(name).stream().skip(offsets.size()).toList());
     offsetsByName.putLast(name, offsets);
+    gapsByName.put(
+        name, Stream.concat(getGaps(name).stream(), stream.getGaps().stream()).distinct().toList());
     if (offsetsByName.size() > MAX_NAME_COUNT) {
-      offsetsByName.pollFirstEntry();
+      gapsByName.remove(offsetsByName.pollFirstEntry().getKey());
     }
+  }
+
+  boolean isLost(String name, int partition, long offset) {
+    return getGaps(name).stream()
+        .anyMatch(gap -> partition < gap.startOffsets().size() && gap.isLost(partition, offset));
+  }
+
+  private List<OffsetGap> getGaps(String name) {
+    return gapsByName.getOrDefault(name, List.of());
   }
 
   void continueStream(String name, ResultStream stream) {
@@ -50,7 +66,11 @@ final class DroppedOffsets {
 
   void restore(WireReader reader) {
     for (int count = reader.getVersion() > 4 ? reader.readCount() : 0; count > 0; count--) {
-      offsetsByName.put(reader.readString(), reader.readList(WireReader::readVarLong));
+      String name = reader.readString();
+      offsetsByName.put(name, reader.readList(WireReader::readVarLong));
+      if (reader.getVersion() > 8) {
+        gapsByName.put(name, reader.readList(OffsetGap::readFrom));
+      }
     }
   }
 
@@ -60,6 +80,7 @@ final class DroppedOffsets {
         (name, offsets) ->
             writer
                 .writeString(name)
-                .writeList(offsets, (offset, output) -> output.writeVarLong(offset)));
+                .writeList(offsets, (offset, output) -> output.writeVarLong(offset))
+                .writeList(getGaps(name), OffsetGap::writeTo));
   }
 }

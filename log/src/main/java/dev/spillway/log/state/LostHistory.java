@@ -3,7 +3,6 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -18,6 +17,9 @@ import java.util.stream.Stream;
  * restore its next row has an offset of about 6 * 10^14. A reader at offset 10 continues with that
  * row, and one at offset 30 gets an error.
  *
+ * <p>Invariant: no window of a view overlaps an interval, so each holds all events between its
+ * bounds. If 12:10 to 12:30 is lost, an hourly view publishes 12:00 to 12:10 and 12:30 to 13:00.
+ *
  * @param intervals in time order
  * @param minOffset the lowest offset that a stream or table may issue now
  */
@@ -29,11 +31,13 @@ public record LostHistory(List<Interval> intervals, long minOffset) {
 
   private static final long EPOCH_MILLIS = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
 
-  /** From the last entry that was kept to the first entry of the cluster that has resumed. */
+  /**
+   * From the millisecond after the last kept entry to the first entry of the cluster that has
+   * resumed.
+   */
   public record Interval(long startMillis, long endMillis) {
-    /** Returns whether the time from {@code fromMillis} to {@code toMillis} is entirely lost. */
-    public boolean contains(long fromMillis, long toMillis) {
-      return startMillis < fromMillis && toMillis < endMillis;
+    public boolean contains(long timeMillis) {
+      return startMillis <= timeMillis && timeMillis < endMillis;
     }
 
     static Interval readFrom(WireReader reader) {
@@ -45,42 +49,46 @@ public record LostHistory(List<Interval> intervals, long minOffset) {
     }
   }
 
-  /** Consecutive windows of one length. */
-  record WindowRun(long startMillis, long windowCount) {}
-
-  /** {@code maxEndOffset} is at least the end offset of each partition of a stream or table. */
-  LostHistory withInterval(Interval lost, long maxEndOffset) {
+  /**
+   * @param maxEndOffset at least the end offset of each partition of a stream or table
+   * @param stopMillis a time, at least the end of {@code lost}, by which the lost history has ended
+   */
+  LostHistory withInterval(Interval lost, long maxEndOffset, long stopMillis) {
     // The second bound is the greater one only if the clocks are wrong.
     long nextOffset =
         Math.max(
-            (lost.endMillis - EPOCH_MILLIS) * OFFSETS_PER_MILLISECOND,
-            maxEndOffset + (lost.endMillis - lost.startMillis + 1) * OFFSETS_PER_MILLISECOND);
+            (stopMillis - EPOCH_MILLIS) * OFFSETS_PER_MILLISECOND,
+            maxEndOffset + (stopMillis - lost.startMillis + 1) * OFFSETS_PER_MILLISECOND);
     return new LostHistory(Stream.concat(intervals.stream(), Stream.of(lost)).toList(), nextOffset);
   }
 
-  /**
-   * Returns the parts of a run of windows without input that are known to be empty. A window that
-   * ended in an interval may have had input, so it is not published.
-   */
-  List<WindowRun> removeLostWindows(WindowRun run, long windowMillis) {
-    List<WindowRun> parts = new ArrayList<>();
-    long index = 0;
-    for (Interval lost : intervals) {
-      long firstLost = countEndedWindows(run, windowMillis, lost.startMillis);
-      if (firstLost > index) {
-        parts.add(new WindowRun(run.startMillis + index * windowMillis, firstLost - index));
+  /** Returns the end of the latest interval up to {@code timeMillis}, or the lowest long. */
+  long findPreviousEnd(long timeMillis) {
+    for (Interval lost : intervals.reversed()) {
+      if (lost.endMillis <= timeMillis) {
+        return lost.endMillis;
       }
-      index = Math.max(index, countEndedWindows(run, windowMillis, lost.endMillis));
     }
-    if (run.windowCount > index) {
-      parts.add(new WindowRun(run.startMillis + index * windowMillis, run.windowCount - index));
-    }
-    return parts;
+    return Long.MIN_VALUE;
   }
 
-  private static long countEndedWindows(WindowRun run, long windowMillis, long timeMillis) {
-    return Math.clamp(
-        Math.floorDiv(timeMillis - run.startMillis, windowMillis), 0, run.windowCount);
+  /** Returns the start of the first interval after {@code timeMillis}, or the highest long. */
+  long findNextStart(long timeMillis) {
+    for (Interval lost : intervals) {
+      if (lost.startMillis > timeMillis) {
+        return lost.startMillis;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the first time from {@code timeMillis} that is in none of {@code intervals}. */
+  public static long skipIntervals(List<Interval> intervals, long timeMillis) {
+    long keptMillis = timeMillis;
+    for (Interval lost : intervals) {
+      keptMillis = lost.contains(keptMillis) ? lost.endMillis : keptMillis;
+    }
+    return keptMillis;
   }
 
   static LostHistory readFrom(WireReader reader) {

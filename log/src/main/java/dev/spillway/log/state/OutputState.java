@@ -33,6 +33,7 @@ final class OutputState {
 
   private final NavigableMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
   private long nextWindowStart;
+  private LostHistory lostHistory = LostHistory.NONE;
 
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
@@ -106,6 +107,16 @@ final class OutputState {
           Optional.of(next),
           isDefault ? List.of() : keys,
           types);
+    }
+
+    /** Returns the start of the window of {@code timeMillis}, if no time is lost. */
+    long alignStart(long timeMillis) {
+      return timeMillis - Math.floorMod(timeMillis, windowMillis);
+    }
+
+    /** The counterpart of {@link #alignStart}. */
+    long alignEnd(long timeMillis) {
+      return alignStart(timeMillis) + windowMillis;
     }
 
     Version withView(ViewDefinition other) {
@@ -241,17 +252,39 @@ final class OutputState {
 
   /** Returns the length of the first window that is not published. */
   long getWindowMillis() {
-    return getVersion(nextWindowStart).windowMillis;
+    return getWindowEnd(nextWindowStart) - nextWindowStart;
+  }
+
+  /**
+   * Returns how many windows of equal length follow from the first that is not published, up to the
+   * window boundary {@code endMillis}.
+   */
+  long countEqualWindows(long endMillis) {
+    long windowMillis = getWindowMillis();
+    if (windowMillis != getVersion(nextWindowStart).windowMillis) {
+      return 1;
+    }
+    long limitMillis =
+        Math.min(getVersionEnd(nextWindowStart), lostHistory.findNextStart(nextWindowStart));
+    return (Math.min(endMillis, limitMillis) - nextWindowStart) / windowMillis;
+  }
+
+  /**
+   * Makes a view's windows end before each lost interval, and start again after it. Dead letters
+   * are single rows, which claim nothing about their window.
+   */
+  void setLostHistory(LostHistory lost) {
+    if (id instanceof OutputId.DeadLetters) {
+      return;
+    }
+    lostHistory = lost;
+    pendingWindows.forEach((start, window) -> window.truncateTo(getWindowEnd(start)));
+    setNextWindowStart(nextWindowStart);
   }
 
   /** Returns the start of the first window that is not published. */
   long getNextWindowStart() {
     return nextWindowStart;
-  }
-
-  /** Returns the time at which the version of the first unpublished window ends. */
-  long getNextSwitchMillis() {
-    return getVersionEnd(nextWindowStart);
   }
 
   /** Returns the start of the first version after {@code timeMillis}, or the highest long. */
@@ -264,11 +297,13 @@ final class OutputState {
   }
 
   long getWindowStart(long timeMillis) {
-    return timeMillis - Math.floorMod(timeMillis, getVersion(timeMillis).windowMillis);
+    return Math.max(
+        getVersion(timeMillis).alignStart(timeMillis), lostHistory.findPreviousEnd(timeMillis));
   }
 
   long getWindowEnd(long timeMillis) {
-    return getWindowStart(timeMillis) + getVersion(timeMillis).windowMillis;
+    return Math.min(
+        getVersion(timeMillis).alignEnd(timeMillis), lostHistory.findNextStart(timeMillis));
   }
 
   PendingWindow getOrCreateWindow(long timeMillis, KeyGroups keyGroups) {
@@ -276,7 +311,9 @@ final class OutputState {
         getWindowStart(timeMillis),
         start ->
             switch (id) {
-              case OutputId.Rows _ -> new ViewWindow(id, name, getVersion(start), start, keyGroups);
+              case OutputId.Rows _ ->
+                  new ViewWindow(
+                      id, name, getVersion(start), start, getWindowEnd(start), keyGroups);
               case OutputId.DeadLetters(int tableId) ->
                   new DeadLetterWindow(tableId, name, start, keyGroups);
             });
@@ -290,11 +327,16 @@ final class OutputState {
 
   void advance(long windowCount) {
     pendingWindows.remove(nextWindowStart);
-    nextWindowStart += windowCount * getWindowMillis();
+    setNextWindowStart(nextWindowStart + windowCount * getWindowMillis());
     versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
-  static OutputState readFrom(WireReader reader, Catalog catalog, KeyGroups keyGroups) {
+  private void setNextWindowStart(long minMillis) {
+    nextWindowStart = LostHistory.skipIntervals(lostHistory.intervals(), minMillis);
+  }
+
+  static OutputState readFrom(
+      WireReader reader, Catalog catalog, KeyGroups keyGroups, LostHistory lost) {
     OutputId id = OutputId.decode(reader.readVarInt());
     String name = reader.readString();
     OutputState output;
@@ -317,6 +359,7 @@ final class OutputState {
       }
     }
     output.nextWindowStart = reader.readVarLong();
+    output.setLostHistory(lost);
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       long startMillis = reader.readVarLong();
       int keyGroupCount =

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public abstract sealed class PendingInterval permits PendingWindow, Pane {
   private final IntervalId id;
   private final long startMillis;
-  private final long endMillis;
+  private long endMillis;
   private final KeyGroups keyGroups;
   private final List<Slice> slices = new ArrayList<>();
   private final WindowResults results = new WindowResults();
@@ -150,6 +150,11 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   /** Returns whether it has all the results that it needs, which are then final. */
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** All of its input must have arrived before {@code timeMillis}. */
+  void truncateTo(long timeMillis) {
+    endMillis = timeMillis;
   }
 
   PendingStage getDeadLetterStage() {

@@ -4,7 +4,6 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.LostHistory.WindowRun;
 import dev.spillway.log.state.migration.Version3Retention;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -82,14 +81,18 @@ public final class ResultIndex {
    * Makes all streams continue above the offsets that a history lost in {@code interval} can have
    * used. {@code eventCount} bounds the offsets that tables have issued since the previous gap.
    */
-  void openGap(LostHistory.Interval interval, long eventCount, IntToLongFunction nextWindowStart) {
+  void openGap(
+      LostHistory.Interval interval,
+      long stopMillis,
+      long eventCount,
+      IntToLongFunction nextWindowStart) {
     long maxEndOffset = lostHistory.minOffset() + eventCount;
     for (ResultStream stream : streams.values()) {
       for (int partition = 0; partition < stream.getPartitionCount(); partition++) {
         maxEndOffset = Math.max(maxEndOffset, stream.getEndOffset(partition));
       }
     }
-    lostHistory = lostHistory.withInterval(interval, maxEndOffset);
+    lostHistory = lostHistory.withInterval(interval, maxEndOffset, stopMillis);
     streams.forEach(
         (id, stream) -> stream.addGap(lostHistory, id > 0 ? nextWindowStart.applyAsLong(id) : 0));
   }
@@ -118,37 +121,20 @@ public final class ResultIndex {
     streams.remove(viewId);
   }
 
-  /** Publishes the next window of {@code output}, or its next empty ones if there is no result. */
-  void publish(
-      OutputState output,
-      long windowCount,
-      Collection<List<Command.CommitResult>> results,
-      long nowMillis,
-      StateListener listener) {
-    WindowRun windows = new WindowRun(output.getNextWindowStart(), windowCount);
-    for (WindowRun run :
-        results.isEmpty()
-            ? lostHistory.removeLostWindows(windows, output.getWindowMillis())
-            : List.of(windows)) {
-      publishRun(output, run, results, nowMillis, listener);
-    }
-  }
-
   /**
    * The empty windows of a long gap are published as one. Otherwise a step of a year would cost
    * each view, and each of its subscribers, 31 million receipts and events.
    */
-  private boolean isLongGap(WindowRun run, long windowMillis) {
-    long lengthMillis = run.windowCount() * windowMillis;
+  private boolean isLongGap(long startMillis, long lengthMillis, long windowCount) {
     long gapMillis =
-        lengthMillis
-            - timeGaps.computeAgeMillis(run.startMillis(), run.startMillis() + lengthMillis);
-    return gapMillis > MAX_GAP_MILLIS && run.windowCount() > MAX_GAP_WINDOW_COUNT;
+        lengthMillis - timeGaps.computeAgeMillis(startMillis, startMillis + lengthMillis);
+    return gapMillis > MAX_GAP_MILLIS && windowCount > MAX_GAP_WINDOW_COUNT;
   }
 
-  private void publishRun(
+  /** Publishes the next window of {@code output}, or its next empty ones if there is no result. */
+  void publish(
       OutputState output,
-      WindowRun run,
+      long runWindowCount,
       Collection<List<Command.CommitResult>> results,
       long nowMillis,
       StateListener listener) {
@@ -172,13 +158,15 @@ public final class ResultIndex {
               : deadLetterCount + header.deadLetterCount();
     }
 
-    long windowCount = isLongGap(run, output.getWindowMillis()) ? 1 : run.windowCount();
+    long startMillis = output.getNextWindowStart();
+    long lengthMillis = output.getWindowMillis() * runWindowCount;
+    long windowCount = isLongGap(startMillis, lengthMillis, runWindowCount) ? 1 : runWindowCount;
     PublishedWindows entry =
         new PublishedWindows(
             output.getId().encode(),
             output.getName(),
-            run.startMillis(),
-            output.getWindowMillis() * run.windowCount() / windowCount,
+            startMillis,
+            lengthMillis / windowCount,
             windowCount,
             acknowledgedCount,
             deadLetterCount,

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
@@ -231,14 +232,21 @@ public final class SequencerState {
     continueAsNewCluster(newClusterId, nowMillis);
   }
 
-  /** The previous cluster may have run until this entry, which is the first of the new one. */
-  private void openGap(long entryMillis) {
-    long endMillis = Math.max(timeMillis + 1, Math.max(resumeMillis, entryMillis));
+  /**
+   * The previous cluster may have run until this entry, which is the first of the new one. Returns
+   * the entry's time. Even with clocks that are behind, that is past every open slice and pane.
+   */
+  private long openGap(long entryMillis) {
+    long paneMillis = StageGraph.PANE_MILLIS;
+    long endMillis = Math.max(entryMillis, (timeMillis / paneMillis + 1) * paneMillis);
     results.openGap(
-        new LostHistory.Interval(timeMillis, endMillis),
+        new LostHistory.Interval(timeMillis + 1, endMillis),
+        Math.max(resumeMillis, endMillis),
         eventCount,
         viewId -> windows.findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow());
+    windows.applyLostHistory();
     resumeMillis = 0;
+    return endMillis;
   }
 
   /** Applies an encoded entry to a copy of the state that nobody listens to. */
@@ -248,14 +256,12 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
-    if (resumeMillis != 0) {
-      openGap(entry.timeMillis());
-    }
+    long entryMillis = resumeMillis == 0 ? entry.timeMillis() : openGap(entry.timeMillis());
     if (entry.version() != entryVersion) {
-      upgradeState(entry.version(), Math.max(timeMillis, entry.timeMillis()));
+      upgradeState(entry.version(), Math.max(timeMillis, entryMillis));
     }
     entryVersion = entry.version();
-    advanceTime(entry.timeMillis());
+    advanceTime(entryMillis);
     windows.closeSlices(timeMillis);
 
     int membershipEpoch = getMembership().getEpoch();

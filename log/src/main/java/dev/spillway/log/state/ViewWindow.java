@@ -20,11 +20,12 @@ public final class ViewWindow extends PendingWindow {
       String name,
       OutputState.Version version,
       long startMillis,
+      long endMillis,
       KeyGroups keyGroups) {
     super(
         outputId,
         startMillis,
-        startMillis + version.windowMillis(),
+        endMillis,
         keyGroups,
         StageGraph.forWindow(version.view().orElseThrow()));
     this.name = name;
@@ -63,7 +64,8 @@ public final class ViewWindow extends PendingWindow {
   @Override
   PendingInterval getOrCreateInterval(long timeMillis) {
     long paneEnd = (Math.floorDiv(timeMillis, StageGraph.PANE_MILLIS) + 1) * StageGraph.PANE_MILLIS;
-    if (paneEnd >= endMillis()) {
+    // A window that a lost interval has truncated keeps the panes that it had.
+    if (paneEnd >= version.alignEnd(startMillis())) {
       return this;
     }
     return findPane(paneEnd)

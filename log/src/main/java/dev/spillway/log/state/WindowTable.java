@@ -172,6 +172,18 @@ public final class WindowTable {
     getOutputsLike(output.getId()).put(output.getId().definitionId(), output);
   }
 
+  /** Takes a new lost interval out of the windows of all views. */
+  void applyLostHistory() {
+    views.values().forEach(view -> view.setLostHistory(results.getLostHistory()));
+  }
+
+  /** Returns whether a dropped view with the name of this one had a gap at {@code offset}. */
+  public boolean isLostInDroppedView(int viewId, int partition, long offset) {
+    return findOutput(new OutputId.Rows(viewId))
+        .filter(output -> droppedOffsets.isLost(output.getName(), partition, offset))
+        .isPresent();
+  }
+
   List<OutputState> listOutputs() {
     List<OutputState> outputs = new ArrayList<>(deadLetters.values());
     outputs.addAll(views.values());
@@ -225,6 +237,7 @@ public final class WindowTable {
         results.createStream(view.id(), version.partitionCount());
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
+        findOutput(outputId).orElseThrow().setLostHistory(results.getLostHistory());
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
@@ -582,9 +595,7 @@ public final class WindowTable {
     while (output.getNextWindowStart() < openStart) {
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
       if (first == null || first.getKey() > output.getNextWindowStart()) {
-        long emptyEnd =
-            Math.min(first == null ? openStart : first.getKey(), output.getNextSwitchMillis());
-        long windowCount = (emptyEnd - output.getNextWindowStart()) / output.getWindowMillis();
+        long windowCount = output.countEqualWindows(first == null ? openStart : first.getKey());
         results.publish(output, windowCount, List.of(), nowMillis, listener);
         output.advance(windowCount);
         continue;
@@ -622,7 +633,9 @@ public final class WindowTable {
       tables.put(reader.readVarInt(), TableInput.readFrom(reader));
     }
     reader
-        .readList(input -> OutputState.readFrom(input, catalog, keyGroups.get()))
+        .readList(
+            input ->
+                OutputState.readFrom(input, catalog, keyGroups.get(), results.getLostHistory()))
         .forEach(this::putOutput);
     updatePartitionCounts();
     List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);

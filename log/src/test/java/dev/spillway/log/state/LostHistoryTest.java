@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import static dev.spillway.log.state.SequencerFixture.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import java.time.Instant;
 import java.util.List;
@@ -22,6 +23,8 @@ class LostHistoryTest {
   @Test
   void everyStreamAndTableContinuesAboveTheGap() {
     fixture.publishWindow(VIEW_ID, 10);
+    // With input, the open window is not published before its result commits.
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
 
     resumeAfter(DAY_MILLIS);
     long tableOffset = fixture.append(ProducerKey.ANONYMOUS, 1, 0).baseOffset();
@@ -40,17 +43,67 @@ class LostHistoryTest {
 
   @Test
   void lostWindowsGetNoReceiptsButUnpublishedInputDoes() {
-    long backupWindowMillis = fixture.timeMillis;
+    long startMillis = fixture.timeMillis;
+    fixture.advanceTo(startMillis + 299);
     fixture.append(ProducerKey.ANONYMOUS, 7, 0);
 
-    resumeAfter(DAY_MILLIS + 500);
-    fixture.advanceTo(fixture.timeMillis + 2000);
-    fixture.commitResult(VIEW_ID, backupWindowMillis, 3, 7);
+    resumeAfter(DAY_MILLIS + 201);
+    fixture.advanceTo(fixture.timeMillis + 2500);
+    fixture.commitResult(VIEW_ID, startMillis, 3, 7);
 
-    assertThat(fixture.getPublished(ResultIndex.WINDOW_RECEIPTS))
-        .map(entry -> List.of(entry.startMillis(), entry.windowCount(), entry.acknowledgedCount()))
+    assertThat(listWindows(VIEW_ID, startMillis))
         .containsExactly(
-            List.of(backupWindowMillis, 1L, 7L), List.of(backupWindowMillis + DAY_MILLIS, 2L, 0L));
+            List.of(0L, 300L, 7L),
+            List.of(DAY_MILLIS + 500, DAY_MILLIS + 1000, 0L),
+            List.of(DAY_MILLIS + 1000, DAY_MILLIS + 3000, 0L));
+  }
+
+  @Test
+  void aWindowThatSpansTheLostTimeIsPublishedInTwoParts() {
+    long startMillis = fixture.timeMillis;
+    fixture.setViews(createView(6, 10_000));
+    fixture.advanceTo(startMillis + 2499);
+    fixture.append(ProducerKey.ANONYMOUS, 7, 0);
+
+    resumeAfter(7001);
+    fixture.append(ProducerKey.ANONYMOUS, 2, 0);
+    fixture.advanceTo(startMillis + 10_000);
+    var pane =
+        new IntervalId.Pane(SequencerFixture.getWindowId(6, startMillis), startMillis + 3000);
+    fixture.commitChunk(new ResultHeader(pane, 0, 0, true, 1, 7, 0, 0, 0), 0);
+    fixture.commitResult(6, startMillis, 1, 7);
+    fixture.commitResult(6, startMillis + 9500, 1, 2);
+
+    assertThat(listWindows(6, startMillis))
+        .containsExactly(List.of(0L, 2500L, 7L), List.of(9500L, 10_000L, 2L));
+  }
+
+  @Test
+  void inputAfterARestoreWithClocksThatAreBehindGetsItsOwnWindow() {
+    long startMillis = fixture.timeMillis;
+    fixture.advanceTo(startMillis + 99);
+    fixture.append(ProducerKey.ANONYMOUS, 7, 0);
+
+    resumeAfter(0);
+    long arrivalMillis = fixture.append(ProducerKey.ANONYMOUS, 2, 0).arrivalMillis();
+    fixture.advanceTo(startMillis + 2000);
+    fixture.commitResult(VIEW_ID, startMillis, 1, 7);
+    fixture.commitResult(VIEW_ID, startMillis + 1000, 1, 2);
+
+    assertThat(arrivalMillis).isEqualTo(startMillis + 1000);
+    assertThat(listWindows(VIEW_ID, startMillis))
+        .containsExactly(List.of(0L, 100L, 7L), List.of(1000L, 2000L, 2L));
+  }
+
+  @Test
+  void aViewCreatedAfterTheRestoreStartsNoWindowInTheLostTime() {
+    long startMillis = fixture.timeMillis;
+    resumeAfter(14_000);
+
+    fixture.setViews(createView(6, 10_000));
+    fixture.advanceTo(startMillis + 20_000);
+
+    assertThat(listWindows(6, startMillis)).containsExactly(List.of(14_000L, 20_000L, 0L));
   }
 
   @Test
@@ -82,15 +135,34 @@ class LostHistoryTest {
   }
 
   @Test
+  void theSuccessorOfADroppedViewKnowsItsLostOffsets() {
+    fixture.publishWindow(VIEW_ID, 10);
+    resumeAfter(DAY_MILLIS);
+
+    for (int successorId : List.of(6, 7)) {
+      fixture.setViews();
+      fixture.setViews(createNamesake(successorId));
+
+      assertThat(List.of(9L, 10L, 11L, getLostHistory().minOffset()))
+          .map(offset -> fixture.state.getWindows().isLostInDroppedView(successorId, 0, offset))
+          .containsExactly(false, false, true, false);
+    }
+  }
+
+  @Test
   void aSecondRestoreOfABackupSkipsTheOffsetsOfTheFirst() {
     long backupMillis = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
     LostHistory first =
         LostHistory.NONE.withInterval(
-            new LostHistory.Interval(backupMillis - DAY_MILLIS, backupMillis + 1000), 10);
+            new LostHistory.Interval(backupMillis - DAY_MILLIS, backupMillis + 1000),
+            10,
+            backupMillis + 1000);
 
     LostHistory second =
         LostHistory.NONE.withInterval(
-            new LostHistory.Interval(backupMillis, backupMillis + 61_000), 500);
+            new LostHistory.Interval(backupMillis, backupMillis + 61_000),
+            500,
+            backupMillis + 61_000);
 
     assertThat(second.minOffset() - first.minOffset()).isEqualTo(60 * 10_000_000L);
     assertThat(second.minOffset()).isLessThan(1L << 53);
@@ -122,9 +194,25 @@ class LostHistoryTest {
         .containsOnly(3 * fixture.state.getChunks().stream().count() / 5);
   }
 
+  private static ViewDefinition createNamesake(int viewId) {
+    return createView(viewId, "view" + VIEW_ID, SequencerFixture.TABLE_ID, 1000);
+  }
+
   private void resumeAfter(long lostMillis) {
     fixture.state.continueAsNewCluster(2, fixture.timeMillis);
     fixture.advanceTo(fixture.timeMillis + lostMillis);
+  }
+
+  /** Returns the start, the end and the record count of each entry, in times since the origin. */
+  private List<List<Long>> listWindows(int viewId, long originMillis) {
+    return fixture.getPublished(viewId).stream()
+        .map(
+            entry ->
+                List.of(
+                    entry.startMillis() - originMillis,
+                    entry.getEndMillis() - originMillis,
+                    entry.acknowledgedCount()))
+        .toList();
   }
 
   private LostHistory getLostHistory() {

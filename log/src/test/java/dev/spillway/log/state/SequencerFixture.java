@@ -46,10 +46,14 @@ final class SequencerFixture {
   }
 
   static ViewDefinition createView(int id, int tableId, long windowMillis) {
+    return createView(id, "view" + id, tableId, windowMillis);
+  }
+
+  static ViewDefinition createView(int id, String name, int tableId, long windowMillis) {
     Expression always = Expression.Literal.TRUE;
     return new ViewDefinition(
         id,
-        "view" + id,
+        name,
         "",
         tableId,
         windowMillis,

@@ -35,8 +35,9 @@ public interface ResultStreams {
    * Whole Kafka record batches with their final offsets, compressed with zstd or not at all. The
    * first may start before the requested offset. Empty if that offset is outside {@code range}.
    *
-   * @param isLost whether the offset lies inside an {@link OffsetGap}. For such an offset, and for
-   *     the start of the gap, {@code batches} is one batch without rows that ends with the gap
+   * @param isLost whether the offset lies inside an {@link OffsetGap}, also of a dropped view with
+   *     the same name. For an offset in the stream's own gap, or at its start, {@code batches} is
+   *     one batch without rows that ends with the gap
    */
   record FetchResult(OffsetRange range, ByteBuffer batches, boolean isLost) {
     public FetchResult(OffsetRange range, ByteBuffer batches) {

@@ -188,6 +188,12 @@ public final class LogResultStreams implements ResultStreams {
             return CompletableFuture.completedFuture(
                 new FetchResult(range, batch, gap.isLost(partition, offset)));
           }
+          if (streamId > 0
+              && offset < range.startOffset()
+              && log.getState().getWindows().isLostInDroppedView(streamId, partition, offset)) {
+            return CompletableFuture.completedFuture(
+                new FetchResult(range, ByteBuffer.allocate(0), true));
+          }
           if (offset < range.startOffset()
               && (streamId < 0
                   || range.startOffset()

@@ -175,14 +175,14 @@ public final class ResultsApi {
       position = Optional.of(range.startMillis());
     } else if (position.isEmpty()) {
       position = request.findTimeParameter("from");
-      position.ifPresent(fromMillis -> gaps.checkStartTime(fromMillis, view.windowMillis()));
+      position.ifPresent(gaps::checkStartTime);
     }
     return new WindowCursor(
         view.id(),
         gaps.getHistoryId(),
         writer,
         previous -> previous.updateDefinition(node.getCluster().catalog(), request),
-        position.orElse(range.endMillis()),
+        gaps.skipLostTime(position.orElse(range.endMillis())),
         range);
   }
 
@@ -202,7 +202,7 @@ public final class ResultsApi {
     }
     Optional<Long> fromMillis =
         isFromEarliest(request) ? Optional.empty() : request.findTimeParameter("from");
-    fromMillis.ifPresent(millis -> gaps.checkStartTime(millis, 0));
+    fromMillis.ifPresent(gaps::checkStartTime);
     return fromMillis.isPresent()
         ? RowCursor.openAtTime(stream, fromMillis.get())
         : RowCursor.openAtOffset(stream, isFromEarliest(request));

@@ -39,13 +39,18 @@ record StreamGaps(List<OffsetGap> gaps) {
     }
   }
 
-  /** Refuses a start time unless a kept window of {@code windowMillis} can end or start there. */
-  void checkStartTime(long fromMillis, long windowMillis) {
+  /** Refuses a start time unless a kept window can contain it, or end there. */
+  void checkStartTime(long fromMillis) {
     for (OffsetGap gap : gaps) {
-      if (gap.interval().contains(fromMillis - windowMillis, fromMillis + windowMillis)) {
+      if (gap.interval().contains(fromMillis) && fromMillis != gap.interval().startMillis()) {
         throw createError("parameter from", gap.interval());
       }
     }
+  }
+
+  /** Returns the first time from {@code positionMillis} that a window can contain. */
+  long skipLostTime(long positionMillis) {
+    return LostHistory.skipIntervals(listIntervals(positionMillis, Long.MAX_VALUE), positionMillis);
   }
 
   /** Returns the intervals that overlap the time from {@code fromMillis} to {@code toMillis}. */

@@ -255,7 +255,10 @@ final class PartitionRead {
    */
   private CompletableFuture<FetchResult> skipDroppedView(
       NodeService node, FetchResult first, Predicate<List<ByteBuffer>> admission) {
-    if (access.streamId() < 0 || offset < 0 || offset >= first.range().startOffset()) {
+    if (access.streamId() < 0
+        || offset < 0
+        || first.isLost()
+        || offset >= first.range().startOffset()) {
       return CompletableFuture.completedFuture(first);
     }
     return node.getResults()

@@ -35,9 +35,14 @@ class StreamGapsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"11000, false", "12000, true", "49000, true", "50000, false", "80000, true"})
+  @CsvSource({"10300, false", "10301, true", "50499, true", "50500, false", "80000, true"})
   void aStartTimeIsValidAtTheBoundsOfKeptWindows(long fromMillis, boolean isLost) {
-    assertThat(catchThrowable(() -> GAPS.checkStartTime(fromMillis, 1000)) != null)
-        .isEqualTo(isLost);
+    assertThat(catchThrowable(() -> GAPS.checkStartTime(fromMillis)) != null).isEqualTo(isLost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10299, 10299", "10300, 50500", "11000, 50500", "50500, 50500", "80000, 90500"})
+  void aKeptPositionContinuesAfterTheLostTime(long positionMillis, long expectedMillis) {
+    assertThat(GAPS.skipLostTime(positionMillis)).isEqualTo(expectedMillis);
   }
 }

@@ -127,6 +127,7 @@ class BackupIT {
       assertThat(restored.getJson(0, "/v1/dead-letters").path("rows")).hasSize(2);
       JsonNode lostHistory = restored.getAllWindows(0, VIEW).path("lost_history");
       assertThat(lostHistory).hasSize(1);
+      assertWindowsExclude(restored, lostHistory.get(0));
       assertThat(findOffset(restored, RECEIPTS, Instant.parse(lostHistory.at("/0/from").asText())))
           .isGreaterThan(MIN_RESTORED_OFFSET);
       assertThat(resumeStream(restored, VIEW, keptEventId))
@@ -135,7 +136,30 @@ class BackupIT {
           .anyMatch(line -> line.contains("history_lost"));
       assertThat(resumeStream(restored, RECEIPTS, lostReceiptId))
           .anyMatch(line -> line.contains("history_lost"));
+
+      restored.executeSql(0, "DROP VIEW " + VIEW);
+      restored.executeSql(0, EventTable.createSql().split(";", 2)[1]);
+      assertLostOffsetIsRefused(restored, originalRows.getLast());
     }
+  }
+
+  /** The windows cover all time but {@code lost}, and their rows have the same start. */
+  private static void assertWindowsExclude(LocalCluster cluster, JsonNode lost) throws Exception {
+    JsonNode page = cluster.getAllWindows(0, VIEW);
+    JsonNode expectedStart = page.path("retained_from");
+    for (JsonNode window : page.path("windows")) {
+      JsonNode end = window.path("window_end");
+      assertThat(window.path("window_start")).isEqualTo(expectedStart);
+      Instant start = parseTime(expectedStart);
+      assertThat(window.path("rows"))
+          .allMatch(row -> parseTime(row.path("window_start")).equals(start));
+      expectedStart = end.equals(lost.path("from")) ? lost.path("to") : end;
+    }
+    assertThat(parseTime(expectedStart)).isAfter(parseTime(lost.path("to")));
+  }
+
+  private static Instant parseTime(JsonNode text) {
+    return Instant.parse(text.asText());
   }
 
   /** Publishes several MiB, so that the backup needs several requests. */
