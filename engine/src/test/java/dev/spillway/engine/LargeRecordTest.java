@@ -1,5 +1,7 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.plan.Aggregate;
+import java.util.Arrays;
 import static dev.spillway.engine.Plans.COUNT_ALL;
 import static dev.spillway.engine.Plans.ID;
 import static dev.spillway.engine.Plans.NAME;
@@ -137,6 +139,23 @@ class LargeRecordTest {
 
     assertThat(combiner.getMemoryBytes()).isBetween((long) MEBIBYTE, 3L * MEBIBYTE);
     assertThat(combiner.getSplitBytes()).isGreaterThan(50L * MEBIBYTE);
+  }
+
+  @Test
+  void theStringsOfOneGroupShareALimit() {
+    Aggregate[] maxima = new Aggregate[64];
+    Arrays.fill(maxima, Plans.createAggregate(AggregateFunction.MAX, NAME));
+    TablePlan plan =
+        Plans.createPlan(
+            new ViewBuilder(List.of(), maxima), new ViewBuilder(List.of(), maxima[0], COUNT_ALL));
+
+    Pipeline pipeline = new Pipeline(plan, createEvent(MEBIBYTE + 1), "{'name':'A'}");
+
+    assertThat(pipeline.getRows(1).getFirst()).startsWith("{'a0':'A','a1':'A'");
+    assertThat(pipeline.getRows(2).getFirst()).endsWith("'a1':2}");
+    assertThat(pipeline.getRows(Plans.DEAD_LETTERS))
+        .map(row -> row.contains("exceeds 1048576 bytes, the limit for each of 64 MIN and MAX"))
+        .containsExactly(true);
   }
 
   @Test

@@ -15,6 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Filters rows, evaluates their keys and aggregate arguments, and adds them to their groups. */
 public final class ViewAggregator implements RecordAggregator {
+  /**
+   * The strings that the MIN and MAX of one group can hold together. A group is never divided, so it
+   * must fit any node's heap, although each of its strings can come from another record.
+   */
+  private static final int MAX_GROUP_STRING_BYTES = 64 << 20;
+
+  /** With up to this many such aggregates, the limit of one record's groups already ensures that. */
+  private static final int MAX_UNCHECKED_STRING_COUNT = 2;
+
   private final @Nullable Evaluator filter;
   private final Evaluator[] keys;
   private final ValueVector[] keyVectors;
@@ -28,6 +37,7 @@ public final class ViewAggregator implements RecordAggregator {
   private final RowFailures failures;
   private final int[] groupByRow;
   private final List<Aggregate> aggregates;
+  private final long stringAggregateCount;
 
   /**
    * If so, a row that fails only in an aggregate still adds its key, which other views may need.
@@ -59,6 +69,7 @@ public final class ViewAggregator implements RecordAggregator {
     failures = new RowFailures(capacity);
     groupByRow = new int[capacity];
     aggregates = view.aggregates();
+    stringAggregateCount = aggregates.stream().filter(Aggregate::storesString).count();
     canShareKeys = GroupTables.canShareKeys(view);
   }
 
@@ -100,8 +111,25 @@ public final class ViewAggregator implements RecordAggregator {
         aggregateRows[index].selectTrue(passingRows, evaluate(condition, passingRows, "FILTER"));
       }
       evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
+      if (stringAggregateCount > MAX_UNCHECKED_STRING_COUNT
+          && aggregates.get(index).storesString()) {
+        checkStringLengths(aggregateArguments[index].getResult(), aggregateRows[index]);
+      }
     }
     return failures;
+  }
+
+  private void checkStringLengths(ValueVector strings, Selection selection) {
+    long maxBytes = MAX_GROUP_STRING_BYTES / stringAggregateCount;
+    for (int index = 0; index < selection.count; index++) {
+      int row = selection.rows[index];
+      if (!strings.isAbsent(row) && ByteArena.getLength(strings.values[row]) > maxBytes) {
+        failures.add(
+            row,
+            "aggregate argument: the string exceeds %d bytes, the limit for each of %d MIN and MAX"
+                .formatted(maxBytes, stringAggregateCount));
+      }
+    }
   }
 
   /**
