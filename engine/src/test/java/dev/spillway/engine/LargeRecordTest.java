@@ -1,7 +1,5 @@
 package dev.spillway.engine;
 
-import dev.spillway.engine.plan.Aggregate;
-import java.util.Arrays;
 import static dev.spillway.engine.Plans.COUNT_ALL;
 import static dev.spillway.engine.Plans.ID;
 import static dev.spillway.engine.Plans.NAME;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -17,6 +16,7 @@ import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;

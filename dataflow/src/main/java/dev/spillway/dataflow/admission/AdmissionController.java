@@ -113,10 +113,15 @@ public final class AdmissionController implements Admission {
     List<Refusal> refusals = new ArrayList<>();
     for (TableDefinition table : log.getState().getCatalog().tables()) {
       TableLoad load = getLoad(table);
+      long delayMillis = delays.computeDelayMillis(table.id());
       Optional<Refusal> sampled =
           limits
               .findOverload(load, diskQuotaBytes)
-              .or(() -> limits.findDelayRefusal(load, delays.computeDelayMillis(table.id())))
+              .or(() -> limits.findDelayRefusal(load, delayMillis))
+              .or(
+                  () ->
+                      limits.findSpillRefusal(
+                          load, delayMillis, () -> computeLaterInputRatio(table)))
               .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));
       sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
       sampled
@@ -162,6 +167,24 @@ public final class AdmissionController implements Admission {
       }
     }
     return millisByTableId;
+  }
+
+  /** Returns the records after the table's oldest window without a result, per record in it. */
+  private double computeLaterInputRatio(TableDefinition table) {
+    long oldestEndMillis = findOldestWindowEnds().getOrDefault(table.id(), Long.MAX_VALUE);
+    long oldestCount =
+        log.getState().getWaitingViews().listActiveIntervals().stream()
+            .filter(interval -> interval.getWindow().tableId() == table.id())
+            .filter(interval -> interval.endMillis() == oldestEndMillis)
+            .mapToLong(PendingInterval::getRecordCount)
+            .reduce(1, Math::max);
+    long laterCount =
+        log.getState().getWindows().getSlices().stream()
+            .filter(
+                slice -> slice.tableId() == table.id() && slice.startMillis() >= oldestEndMillis)
+            .mapToLong(Slice::getRecordCount)
+            .sum();
+    return (double) laterCount / oldestCount;
   }
 
   /** Returns how long ago the oldest window without a result ended. */

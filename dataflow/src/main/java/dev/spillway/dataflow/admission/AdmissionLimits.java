@@ -5,6 +5,7 @@ import dev.spillway.dataflow.memory.MemoryUsage.TableUsage;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.Refusal.Cause;
 import java.util.Optional;
+import java.util.function.DoubleSupplier;
 
 /**
  * The limits past which input is refused. They keep no state: a refusal ends as soon as its cause
@@ -24,6 +25,9 @@ public record AdmissionLimits(long maxDelayMillis, long maxMemoryBytes, long max
    * buffered, capacity is overestimated, and a further failure would recompute the whole backlog.
    */
   private static final double RECOVERY_BACKLOG_SHARE = 0.25;
+
+  /** The time that a window has waited for less than this is mostly not its own work. */
+  private static final long MIN_EXTRAPOLATED_DELAY_MILLIS = 2_000;
 
   /** One table's load on one node. */
   record TableLoad(int nodeId, int tableId, String tableName, MemoryUsage usage) {
@@ -90,6 +94,25 @@ public record AdmissionLimits(long maxDelayMillis, long maxMemoryBytes, long max
             "results are delayed by %d ms, above the limit of %d ms"
                 .formatted(delayMillis, maxDelayMillis))
         : Optional.empty();
+  }
+
+  /**
+   * Returns why a table with spilled state should get no more input. Its cost is on the nodes and
+   * their disks, which the router's backlog does not show. So the later input is taken to be as
+   * slow as the oldest window without a result.
+   *
+   * @param delayMillis how long that window has waited
+   * @param laterInputRatio the records after that window, per record in it
+   */
+  Optional<Refusal> findSpillRefusal(
+      TableLoad load, long delayMillis, DoubleSupplier laterInputRatio) {
+    if (load.usage.getTableUsage(load.tableId).spilledBytes() == 0
+        || delayMillis < MIN_EXTRAPOLATED_DELAY_MILLIS) {
+      return Optional.empty();
+    }
+    return findBacklogRefusal(
+            load, (long) (delayMillis * (1 + laterInputRatio.getAsDouble())), false)
+        .map(refusal -> refusal.withClusterWide(true));
   }
 
   /**

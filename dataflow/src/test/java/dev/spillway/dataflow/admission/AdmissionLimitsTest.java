@@ -91,6 +91,19 @@ class AdmissionLimitsTest {
     assertThat(findOverloadReason(OTHER_TABLE_ID)).isEmpty();
   }
 
+  @Test
+  void aSpilledTableIsRefusedOnceItsLaterInputWouldPassTheDelayLimit() {
+    assertThat(limits.findSpillRefusal(load, 2_000, () -> 100)).isEmpty();
+
+    usage.addSpilledBytes(TABLE_ID, 1);
+
+    assertThat(limits.findSpillRefusal(load, 1_999, () -> 100)).isEmpty();
+    assertThat(limits.findSpillRefusal(load, 2_000, () -> 0.5)).isEmpty();
+    Refusal refusal = limits.findSpillRefusal(load, 2_000, () -> 1).orElseThrow();
+    assertThat(refusal.reason()).contains("backlog of 4000 ms");
+    assertThat(refusal.isClusterWide()).isTrue();
+  }
+
   private void addPinnedBytes(int tableId, long byteCount) {
     usage.addMemory(tableId, byteCount, byteCount, false);
   }

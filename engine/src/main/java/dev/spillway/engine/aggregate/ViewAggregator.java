@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Filters rows, evaluates their keys and aggregate arguments, and adds them to their groups. */
 public final class ViewAggregator implements RecordAggregator {
   /**
-   * The strings that the MIN and MAX of one group can hold together. A group is never divided, so it
-   * must fit any node's heap, although each of its strings can come from another record.
+   * The strings that the MIN and MAX of one group can hold together. A group is never divided, so
+   * it must fit any node's heap, although each of its strings can come from another record.
    */
   private static final int MAX_GROUP_STRING_BYTES = 64 << 20;
 
-  /** With up to this many such aggregates, the limit of one record's groups already ensures that. */
+  /**
+   * With up to this many such aggregates, the limit of one record's groups already ensures that.
+   */
   private static final int MAX_UNCHECKED_STRING_COUNT = 2;
 
   private final @Nullable Evaluator filter;
