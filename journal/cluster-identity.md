@@ -37,10 +37,10 @@ The independent identity tester found these on real processes. Each has a case i
 
 ## What remains
 
-An only seed on a new machine, or on one that is [rolled back whole](a2-replaced-seed-creates-second-cluster.md) to before the growth, cannot know of nodes that are all down or cut off. It starts a cluster and acknowledges events.
+An only seed on a new machine, or on one that is [rolled back whole](bugs/a2-replaced-seed-creates-second-cluster.md) to before the growth, cannot know of nodes that are all down or cut off. It starts a cluster and acknowledges events.
 When the others return, it stops serving and no disk is changed, but those events are not in the first cluster.
 
-A copy whose seeds include an address that its disks remember looks like a cluster of which some nodes have moved. Only a [running original](a5-restored-copy-joins-original.md) tells the two apart.
+A copy whose seeds include an address that its disks remember looks like a cluster of which some nodes have moved. Only a [running original](bugs/a5-restored-copy-joins-original.md) tells the two apart.
 
 ## Cost
 

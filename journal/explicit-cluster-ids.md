@@ -8,12 +8,12 @@ Three bugs stayed open because two different situations gave a node the same dis
 
 | Bug | A node could not tell | From |
 |---|---|---|
-| [A2](a2-replaced-seed-creates-second-cluster.md) | The first start | The only seed on a new machine, while the other nodes are down |
-| [N205](n205-later-node-overwrites-restore.md) | A restored copy | Old disks that must catch up |
-| [N301](n301-later-members-block-restart.md) | A later node's abandoned list of members | The list that protects against two old disks |
+| [A2](bugs/a2-replaced-seed-creates-second-cluster.md) | The first start | The only seed on a new machine, while the other nodes are down |
+| [N205](bugs/n205-later-node-overwrites-restore.md) | A restored copy | Old disks that must catch up |
+| [N301](bugs/n301-later-members-block-restart.md) | A later node's abandoned list of members | The list that protects against two old disks |
 
 Each counterexample had added a rule: branches, a record beside the data directory, a detector of restores, and comparisons of wall times between logs.
-One of these rules then stopped a healthy cluster ([N305](n305-deposed-leaders-look-restored.md)). The missing fact is the operator's intent, so it is now a command.
+One of these rules then stopped a healthy cluster ([N305](bugs/n305-deposed-leaders-look-restored.md)). The missing fact is the operator's intent, so it is now a command.
 
 ## Design
 
@@ -37,7 +37,7 @@ The request is refused at once while a seed is absent, so a retry cannot have a 
 
 | Option | |
 |---|---|
-| A new id when one node grows, as before | Joining and draining nodes had to follow the change while they ran, which caused [N204](n204-join-during-drain-splits-cluster.md) |
+| A new id when one node grows, as before | Joining and draining nodes had to follow the change while they ran, which caused [N204](bugs/n204-join-during-drain-splits-cluster.md) |
 | A new id at each restart of a sole node | Five lines, and the histories can never mix. But an old disk would be refused instead of catching up, and a joining node would be locked out |
 | A cluster of one node never grows | The only option that closes the case below. It ends `autoscale` and `--max-nodes` from one node |
 | **Each message carries the epoch of the sender's members** | Chosen. A sole member has committed every change itself, so a later epoch proves that its disk is old. It then discards its log, or stops serving if it has resumed |

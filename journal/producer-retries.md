@@ -58,7 +58,7 @@ The cost is that stored batches are reported as failed after an epoch bump, wher
 
 ## kafkajs's messages without a key
 
-kafkajs partitions them in turn at each attempt, so a retry looks like a second send. [The first fix](w11-kafkajs-send-across-partitions.md) guessed from delays whether a request could be a retry, and left four ways to count twice.
+kafkajs partitions them in turn at each attempt, so a retry looks like a second send. [The first fix](bugs/w11-kafkajs-send-across-partitions.md) guessed from delays whether a request could be a retry, and left four ways to count twice.
 
 | Option | Outcome |
 |---|---|

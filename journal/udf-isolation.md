@@ -2,8 +2,8 @@
 
 **Problem.** An executor's failure had to be blamed on a record or on the process, and the code guessed. It matched the text of exceptions, watched missing files, started probe JVMs,
 and separated classes and then methods for ten minutes after a full heap. Each counterexample added a rule, and five bugs stayed open: valid records became dead letters after a
-[failed initializer](n286-failed-initializer.md), a [JNI conflict](n362-replaced-jni-udf.md) or a [shared heap](n363-models-exceed-resident-heap.md),
-a [ninth table](m10-udf-warm-up-delays-other-tables.md) shared an executor, and a [record that kills its executor](n46-halt-with-signal-code-stalls-table.md) made its table refuse input.
+[failed initializer](bugs/n286-failed-initializer.md), a [JNI conflict](bugs/n362-replaced-jni-udf.md) or a [shared heap](bugs/n363-models-exceed-resident-heap.md),
+a [ninth table](bugs/m10-udf-warm-up-delays-other-tables.md) shared an executor, and a [record that kills its executor](bugs/n46-halt-with-signal-code-stalls-table.md) made its table refuse input.
 
 The guesses existed because waiting was expensive: a stalled view made its table refuse input after 30 s, and only `DROP VIEW` ended it. So the first step was to make waiting cheap.
 

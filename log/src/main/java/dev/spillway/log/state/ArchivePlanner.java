@@ -12,7 +12,7 @@ import java.util.function.BiPredicate;
 /**
  * Decides, for one state, which windows to archive so that the index of results fits the heap. A
  * large index is archived early, and its small archives are extended. See
- * journal/m6-result-index.md.
+ * journal/bugs/m6-result-index.md.
  */
 public final class ArchivePlanner {
   /** While the index is small, subscribers that keep up never read an archive. */

@@ -18,7 +18,7 @@ final class KeyLimitTimer implements Checker {
   /** With such windows, the progress timeout suffices for one batch per window. */
   private static final long MAX_SHORT_WINDOW_MILLIS = 2000;
 
-  /** Twice the most that a sweep has needed. See journal/t2-progress-timeout.md. */
+  /** Twice the most that a sweep has needed. See journal/bugs/t2-progress-timeout.md. */
   private static final long MAX_BLOCKED_MILLIS = 60_000;
 
   private final World world;

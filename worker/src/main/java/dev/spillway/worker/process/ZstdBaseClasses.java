@@ -14,7 +14,7 @@ import java.util.zip.ZipOutputStream;
 /**
  * The JNI classes of zstd-jni, for the start of a worker's class path. The library is a
  * multi-release jar whose classes for Java 22 link foreign functions, which delays a worker's first
- * task. See journal/e3-udf-runs-other-classes.md.
+ * task. See journal/bugs/e3-udf-runs-other-classes.md.
  */
 final class ZstdBaseClasses {
   private ZstdBaseClasses() {}

@@ -124,7 +124,7 @@ public final class MetadataHandler implements ApiHandler {
    * kafkajs retries a send only on the nodes that have not answered it, so it omits a partition
    * that has moved to one that has. With one leader, a send is one request. The node that such a
    * client negotiates with names another one, because it asks only connected nodes for metadata.
-   * See journal/w11-kafkajs-send-across-partitions.md.
+   * See journal/bugs/w11-kafkajs-send-across-partitions.md.
    */
   private static Member selectSoleLeader(
       ClusterMetadata metadata, ClientSession session, Topic table) {

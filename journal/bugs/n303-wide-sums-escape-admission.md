@@ -13,4 +13,4 @@ Reserving 137 bytes instead would have refused ordinary batches whose sums are s
 
 **What remains.** Two `BIGINT` values near 2^63 still create a map entry. That follows from the code, and was not run on a real node. Slots for these would enlarge the groups of most ordinary views, for input that is rare, so an expected-to-fail test shows it.
 
-**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.
+**Later.** [Measured memory](../measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

@@ -10,4 +10,4 @@
 
 **Test.** `OversizedWindowTest.deadLettersArePublishedWithAHeapSmallerThanTheirRows` is expected to fail, and the same input passes with 768 MiB.
 
-**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.
+**Later.** [Measured memory](../measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

@@ -1,6 +1,6 @@
 # N46: a UDF that halted with a signal's exit code stalled its table
 
-What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+What this entry leaves open was ended by [static pools and waiting views](../udf-isolation.md), which also replace its probes, separations and limits.
 
 **Found by** the independent tester of the dataflow fixes. After the fix of E1, a record whose UDF called `Runtime.halt(130)` never became a dead letter.
 

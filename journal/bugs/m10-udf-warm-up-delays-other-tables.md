@@ -1,6 +1,6 @@
 # M10: a UDF's warm-up delayed other tables
 
-What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+What this entry leaves open was ended by [static pools and waiting views](../udf-isolation.md), which also replace its probes, separations and limits.
 
 **Found.** By the independent dataflow tester. A UDF that loops over its argument delayed another table by 8 to 44 s, with no input of its own. A related lead
 said that a static initializer of 8 to 10 s dead-letters valid records.

@@ -8,4 +8,4 @@
 
 **Tests.** `ClusterIdentityTest.foreignDiskAtARestartChangesNoDisk` compares every file before and after.
 
-**Cost.** See [cluster identity](cluster-identity.md).
+**Cost.** See [cluster identity](../cluster-identity.md).

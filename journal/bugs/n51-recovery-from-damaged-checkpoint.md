@@ -11,5 +11,5 @@ If even the header is damaged, the recovery continues from the newest intact sna
 
 **Cost.** Two new record types; the old one is still read. Without an intact snapshot file, or an intact header before the first snapshot, nothing precedes the damage, and the error says what to do.
 
-**On real processes** the cut fell inside a period of load. Of ten recovered nodes, four were ready at once. Five reported [lost data](../docs/operations.md#lost-data), because the input of the windows
+**On real processes** the cut fell inside a period of load. Of ten recovered nodes, four were ready at once. Five reported [lost data](../../docs/operations.md#lost-data), because the input of the windows
 that the cut reopened was gone. The first was not ready either, and its reason was not recorded.

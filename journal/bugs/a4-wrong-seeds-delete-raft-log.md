@@ -9,4 +9,4 @@ An empty node with the id of a running one is refused too.
 
 **Tests.** `seedsOfAnotherClusterDisturbNeither` and `emptyNodeDoesNotTakeTheIdOfARunningOne` in `ClusterIdentityTest`, and `NettyTransportTest.secondNodeWithTheSameIdNeitherMovesNorDisconnectsAPeer`.
 
-**Cost.** See [cluster identity](cluster-identity.md).
+**Cost.** See [cluster identity](../cluster-identity.md).

@@ -1,6 +1,6 @@
 # A2: a replaced seed created a second cluster
 
-**Superseded** by [explicit cluster ids](explicit-cluster-ids.md), which removed the rules and tests that this entry names.
+**Superseded** by [explicit cluster ids](../explicit-cluster-ids.md), which removed the rules and tests that this entry names.
 
 **Found by** the independent storage and review testers. A cluster of one seed grew to three nodes, and the seed got an empty disk.
 It created a second cluster and acknowledged events, and the other nodes deleted their Raft logs.
@@ -17,7 +17,7 @@ A seed's old disk from before the growth had the same effect under the same clus
 stores no hash of its old ones. For such a disk, a seed now counts as new if no record of the cluster file lists it as a member
 (`diskOfAnEarlierReleaseWaitsForSeedsThatWereAddedSince`). Counting all seeds as new would block the upgrade of a cluster that was drained to one node.
 
-**Cost.** See [cluster identity](cluster-identity.md).
+**Cost.** See [cluster identity](../cluster-identity.md).
 
 ## While all other nodes are down
 

@@ -1,6 +1,6 @@
 # N363: two versions of a large model stalled their views and made dead letters
 
-What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+What this entry leaves open was ended by [static pools and waiting views](../udf-isolation.md), which also replace its probes, separations and limits.
 
 **Found.** By the independent core tester. A UDF with a model of 600 MB was replaced while a window of 30 s was open. Its views were 171 s late, and a valid record became a dead letter.
 

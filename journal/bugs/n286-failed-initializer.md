@@ -1,6 +1,6 @@
 # N286: one failed static initializer made every later record a dead letter
 
-What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+What this entry leaves open was ended by [static pools and waiting views](../udf-isolation.md), which also replace its probes, separations and limits.
 
 **Found.** By the independent core tester. A disk was full for 5 s while an executor warmed up, and all 277 later events became dead letters.
 

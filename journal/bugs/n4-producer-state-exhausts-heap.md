@@ -14,4 +14,4 @@ States now count their present size (`shortLivedProducersTakeOnlyTheMemoryOfThei
 
 **Left.** A cluster that an earlier release has already filled needs a larger heap to start.
 
-**Cost.** Past the [sizing](../docs/operations.md#sizing) of the heap, new producers are refused until states expire, where they used to replace idle ones. One new command and a field in snapshot version 6.
+**Cost.** Past the [sizing](../../docs/operations.md#sizing) of the heap, new producers are refused until states expire, where they used to replace idle ones. One new command and a field in snapshot version 6.

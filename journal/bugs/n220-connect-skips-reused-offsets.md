@@ -1,6 +1,6 @@
 # N220: Kafka Connect skipped new records at the offsets of lost ones
 
-The open case below was closed when [the table got the position](connect-position.md).
+The open case below was closed when [the table got the position](../connect-position.md).
 
 **Found by** a developer's review of the fix of [W14](w14-connect-crash.md), which caused it. After a source partition had lost its last 1,000 records, 500 of 1,500 new ones with older timestamps were counted.
 

@@ -1,6 +1,6 @@
 # W11: a kafkajs `send()` across partitions
 
-The handling of messages without a key, below, was [replaced by a refusal](producer-retries.md#kafkajss-messages-without-a-key), which closes the open cases.
+The handling of messages without a key, below, was [replaced by a refusal](../producer-retries.md#kafkajss-messages-without-a-key), which closes the open cases.
 
 **Found by** the independent list of promises, as an admitted limit. `sendMessages.js` of kafkajs 2.2.4 has two separate defects.
 

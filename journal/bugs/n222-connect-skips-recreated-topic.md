@@ -1,6 +1,6 @@
 # N222: Kafka Connect skipped the first records of a recreated source topic
 
-The open case below was closed when [the table got the position](connect-position.md).
+The open case below was closed when [the table got the position](../connect-position.md).
 
 **Found by** the independent client tester. A topic was created again while Connect was stopped, and its records below the saved offset never arrived.
 

@@ -1,6 +1,6 @@
 # W10: batches that a client renumbers
 
-The loss below was [later closed](producer-retries.md#no-success-without-a-comparison) with a final error. Regrouped events remain a documented limit.
+The loss below was [later closed](../producer-retries.md#no-success-without-a-comparison) with a final error. Regrouped events remain a documented limit.
 
 **Found by** the independent list of promises, as an admitted limit. A client that gives up on a batch raises its epoch and numbers its other batches from 0.
 The Java client does so without a request (`TransactionManager.bumpIdempotentProducerEpoch`), so only content links the two epochs.

@@ -9,7 +9,7 @@ without a message. It is stored only once the copy runs, so a start with mistake
 
 **Tests.** `copyOnOtherAddressesRunsApartFromItsOriginal` and `nodeThatKeepsItsAddressFollowsSeedsThatMoveWithTheirDisks` in `ClusterIdentityTest`.
 
-**Cost.** See [cluster identity](cluster-identity.md).
+**Cost.** See [cluster identity](../cluster-identity.md).
 
 ## On the address of a drained node
 

@@ -1,6 +1,6 @@
 # N205: nodes that were added after a copy overwrote its restore
 
-**Superseded** by [explicit cluster ids](explicit-cluster-ids.md), which removed the rules and tests that this entry names.
+**Superseded** by [explicit cluster ids](../explicit-cluster-ids.md), which removed the rules and tests that this entry names.
 
 **Found by** the independent operator tester. A copy of three nodes was restored after the cluster had grown to five, and the two later nodes kept their directories.
 At the next full restart, 444 of 444 requests since the restore were gone.

@@ -1,6 +1,6 @@
 # N362: replacing a UDF with a JNI library made valid records dead letters
 
-What this entry leaves open was ended by [static pools and waiting views](udf-isolation.md), which also replace its probes, separations and limits.
+What this entry leaves open was ended by [static pools and waiting views](../udf-isolation.md), which also replace its probes, separations and limits.
 
 **Found.** By the independent core tester. After `CREATE OR REPLACE FUNCTION` with a new jar, 140 of 875 events were dead letters. If a second function kept the old jar, all later ones were.
 

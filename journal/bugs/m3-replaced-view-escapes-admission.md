@@ -48,4 +48,4 @@ The directories that a2f426a left in the two original scripts were started with 
 
 **Damaged files.** `SpillTest.damagedFilesChangeNoResult` flips bits in the files and makes them unreadable. It fails without the checksum, and if a lost block is skipped.
 
-**Later.** [Measured memory](measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.
+**Later.** [Measured memory](../measured-memory.md) replaced reservations and dry runs, and spills top-k rows and dead letters too.

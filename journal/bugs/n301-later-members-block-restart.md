@@ -1,6 +1,6 @@
 # N301: a later node's list of members blocks a restored copy of two nodes
 
-**Superseded** by [explicit cluster ids](explicit-cluster-ids.md), which removed the rules and tests that this entry names.
+**Superseded** by [explicit cluster ids](../explicit-cluster-ids.md), which removed the rules and tests that this entry names.
 
 **Found by** an independent review of the fix for N205. A node without a vote, added after the copy, first started during a restart of the copy, which then waited 16 to 91 s. Nothing was lost.
 
