@@ -33,7 +33,7 @@ Nanoseconds for one search and one group: the best of 15 passes over 3,000 strin
 
 | Pattern | Input | 0.6.0 | Now |
 |---|---|---|---|
-| `[.]([0-9]+)$` | Address | 387 / 473 / 223 | 588 / 390 / 355 |
+| `\.([0-9]+)$` | Address | 387 / 473 / 223 | 588 / 390 / 355 |
 | `utm_source=([^&]+)` | URL | 369 / 409 / 242 | 316 / 320 / 307 |
 | `(?i)(bot\|crawl\|spider)` | URL | 942 / 1,201 / 871 | 1,295 / 846 / 958 |
 | `utm_source=([^&]+)` | URL with é | 4,059 / 3,928 / 2,604 | 264 / 177 / 169 |

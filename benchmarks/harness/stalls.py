@@ -1,14 +1,15 @@
 """Imitates the steal time of virtual machines by stopping each machine's processes for random intervals."""
 
 import random
-import threading
 import time
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Callable
 
 from .faults import pause_processes
+from .threads import run_in_background
 
 # The steal time of the nodes and worker hosts in one run on separate machines.
 NODE_STALL_SHARES = (0.45, 0.17, 0.16, 0.10, 0.09, 0.03, 0.01, 0.01)
@@ -47,11 +48,11 @@ def list_machines(cluster, seed):
         return [pid for pid in pids if pid % len(WORKER_HOST_STALL_SHARES) == index]
 
     nodes = [
-        StalledMachine(f"node {index}", share, lambda index=index: list_node_pids(index))
+        StalledMachine(f"node {index}", share, partial(list_node_pids, index))
         for index, share in enumerate(shares)
     ]
     hosts = [
-        StalledMachine(f"worker host {index}", share, lambda index=index: list_host_pids(index))
+        StalledMachine(f"worker host {index}", share, partial(list_host_pids, index))
         for index, share in enumerate(WORKER_HOST_STALL_SHARES)
     ]
     return nodes + hosts
@@ -61,21 +62,11 @@ def format_machines(machines):
     return "Injected stalls: " + ", ".join(f"{machine.label} {machine.stall_share:.0%}" for machine in machines)
 
 
-@contextmanager
 def inject_stalls(machines, seed):
-    has_ended = threading.Event()
-    threads = [
-        threading.Thread(target=machine.stall_repeatedly, args=(random.Random(f"{seed} {machine.label}"), has_ended))
-        for machine in machines
-    ]
-    for thread in threads:
-        thread.start()
-    try:
-        yield
-    finally:
-        has_ended.set()
-        for thread in threads:
-            thread.join()
+    """Returns a context manager that stalls the machines while its block runs."""
+    return run_in_background(
+        partial(machine.stall_repeatedly, random.Random(f"{seed} {machine.label}")) for machine in machines
+    )
 
 
 def _list_child_pids(pid):

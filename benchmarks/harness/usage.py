@@ -4,11 +4,13 @@ import gzip
 import json
 import os
 import re
-import threading
 import time
 from collections import Counter
 from contextlib import contextmanager, suppress
+from functools import partial
 from pathlib import Path
+
+from .threads import run_in_background
 
 CPU_INTERVAL_SECONDS = 0.01
 COUNTER_INTERVAL_SECONDS = 2
@@ -22,28 +24,23 @@ DISK_BUSY_MILLIS_COLUMN = 12
 def record_usage(path, role):
     """Samples this machine while the block runs, and then writes the samples to `path`."""
     samples = {"role": role, "cpu_count": os.cpu_count(), "cpu": [], "counters": []}
-    has_ended = threading.Event()
     thread_times = _ThreadTimes()
 
-    def take_samples(interval_seconds, output, read_sample):
+    def take_samples(interval_seconds, output, read_sample, has_ended):
         while not has_ended.wait(interval_seconds):
             output.append({"time": time.time(), **read_sample()})
 
     def read_counters():
         return {**_read_device_counters(), **thread_times.read_totals()}
 
-    threads = [
-        threading.Thread(target=take_samples, args=(CPU_INTERVAL_SECONDS, samples["cpu"], _read_cpu_ticks)),
-        threading.Thread(target=take_samples, args=(COUNTER_INTERVAL_SECONDS, samples["counters"], read_counters)),
+    samplers = [
+        partial(take_samples, CPU_INTERVAL_SECONDS, samples["cpu"], _read_cpu_ticks),
+        partial(take_samples, COUNTER_INTERVAL_SECONDS, samples["counters"], read_counters),
     ]
-    for thread in threads:
-        thread.start()
     try:
-        yield
+        with run_in_background(samplers):
+            yield
     finally:
-        has_ended.set()
-        for thread in threads:
-            thread.join()
         path.write_bytes(gzip.compress(json.dumps(samples).encode()))
 
 
