@@ -125,13 +125,9 @@ public final class Expressions {
   }
 
   static Expression replaceLeaves(Expression root, UnaryOperator<Expression> replacement) {
-    List<Expression> arguments =
-        root.arguments().stream().map(argument -> replaceLeaves(argument, replacement)).toList();
-    return switch (root) {
-      case Call call -> new Call(call.type(), call.function(), arguments);
-      case UdfCall call -> new UdfCall(call.type(), call.function(), arguments);
-      default -> replacement.apply(root);
-    };
+    return root instanceof Call || root instanceof UdfCall
+        ? root.mapArguments(argument -> replaceLeaves(argument, replacement))
+        : replacement.apply(root);
   }
 
   /** Returns the root of every expression in {@code view}. */

@@ -2,7 +2,6 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
@@ -40,15 +39,9 @@ record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature 
   }
 
   private Expression replaceCalls(Expression root) {
-    List<Expression> arguments = root.arguments().stream().map(this::replaceCalls).toList();
-    return switch (root) {
-      case Call call -> new Call(call.type(), call.function(), arguments);
-      case UdfCall call ->
-          new UdfCall(
-              call.type(),
-              signature.matches(call) ? applyTo(call.function()) : call.function(),
-              arguments);
-      default -> root;
-    };
+    Expression copy = root.mapArguments(this::replaceCalls);
+    return copy instanceof UdfCall call && signature.matches(call)
+        ? new UdfCall(call.type(), applyTo(call.function()), call.arguments())
+        : copy;
   }
 }
