@@ -9,6 +9,7 @@ import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.SimulatedDisk;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
@@ -133,5 +134,11 @@ class SpillTest {
     List<NodeProcess> nodes = simulation.getCluster().listNodes();
     assertThat(NodeCounters.sumCounter(nodes, "spillway_merge_spilled_bytes")).isPositive();
     assertThat(nodes).allSatisfy(node -> assertThat(node.getSpillDisk().listPaths()).isEmpty());
+    assertThat(nodes).allSatisfy(node -> assertThat(readMemoryBytes(node)).isZero());
+  }
+
+  private static double readMemoryBytes(NodeProcess node) {
+    var snapshots = node.getRegistry().scrape("spillway_merge_memory_bytes"::equals);
+    return ((GaugeSnapshot) snapshots.get(0)).getDataPoints().getFirst().getValue();
   }
 }
