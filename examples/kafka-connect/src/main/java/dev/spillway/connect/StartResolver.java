@@ -17,7 +17,8 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
  * that an operator or another connector has saved, or else at the partition's beginning or end.
  *
  * <p>The task's own offsets are saved under another key and never used as a start, because they are
- * behind the table after a crash, and ahead of it after a restore.
+ * behind the table after a crash, and ahead of it after a restore. They only say where the copy has
+ * begun, which a table that has lost its position needs.
  */
 final class StartResolver {
   private final String clusterAlias;
@@ -67,30 +68,46 @@ final class StartResolver {
       Optional<OffsetAndMetadata> position,
       LongSupplier endOffsetReader) {
     long sourceId = computeSourceId(partition, topicId);
-    Start start =
-        position
-            .map(stored -> parsePosition(partition, sourceId, stored))
-            .orElseGet(
-                () ->
-                    new Start(
-                        sourceId,
-                        0,
-                        0,
-                        findInitialRecord(partition, topicId, table, endOffsetReader)));
+    Optional<Long> initialOffset = findInitialOffset(partition, table, sourceId);
+    Start start;
+    if (position.isPresent()) {
+      start = parsePosition(partition, sourceId, initialOffset.orElse(0L), position.get());
+    } else {
+      RecordId lastRecord =
+          findSavedRecord(partition, topicId)
+              .or(() -> initialOffset.map(RecordId::createBefore))
+              .orElseGet(
+                  () -> RecordId.createBefore(startsAtEnd ? endOffsetReader.getAsLong() : 0));
+      start = new Start(sourceId, 0, 0, lastRecord.offset() + 1, lastRecord);
+    }
     String resumeOffset = settings.get(formatResumeSetting(partition, start.lastRecord()));
-    return resumeOffset == null
-        ? start
-        : new Start(
-            sourceId,
-            start.generation() + 1,
-            0,
-            RecordId.createBefore(Long.parseUnsignedLong(resumeOffset.strip())));
+    if (resumeOffset == null) {
+      return start;
+    }
+    long nextOffset = Long.parseUnsignedLong(resumeOffset.strip());
+    return new Start(
+        sourceId,
+        start.generation() + 1,
+        0,
+        Math.min(start.initialOffset(), nextOffset),
+        RecordId.createBefore(nextOffset));
+  }
+
+  /** Returns empty if the task has saved no offset, and 0 if that is of an earlier topic. */
+  private Optional<Long> findInitialOffset(TopicPartition partition, String table, long sourceId) {
+    return Optional.ofNullable(savedOffsets.offset(createSourcePartition(partition, table)))
+        .map(
+            saved ->
+                RecordId.getNumber(saved, "source_id") == sourceId
+                    ? RecordId.getNumber(saved, "initial_offset")
+                    : 0);
   }
 
   /**
    * A position from sequencer entries up to version 8 has its checksum only in the saved offset.
    */
-  private Start parsePosition(TopicPartition partition, long sourceId, OffsetAndMetadata position) {
+  private Start parsePosition(
+      TopicPartition partition, long sourceId, long initialOffset, OffsetAndMetadata position) {
     String[] fields = position.metadata().split(",", 2);
     int leaderEpoch = position.leaderEpoch().orElse(RecordId.UNKNOWN);
     var stored = new RecordId(position.offset() - 1, leaderEpoch, Long.parseLong(fields[1]));
@@ -103,17 +120,15 @@ final class StartResolver {
                     saved ->
                         saved.offset() == stored.offset() && saved.leaderEpoch() == leaderEpoch)
                 .orElse(stored);
-    return new Start(sourceId, Integer.parseInt(fields[0]), position.offset(), lastRecord);
+    return new Start(
+        sourceId, Integer.parseInt(fields[0]), position.offset(), initialOffset, lastRecord);
   }
 
-  private RecordId findInitialRecord(
-      TopicPartition partition, Uuid topicId, String table, LongSupplier endOffsetReader) {
+  /** Returns the record after which the offset of an operator or another connector continues. */
+  private Optional<RecordId> findSavedRecord(TopicPartition partition, Uuid topicId) {
     Map<String, Object> saved = savedOffsets.offset(createMirrorPartition(partition));
     if (saved == null) {
-      boolean isFirstStart = savedOffsets.offset(createSourcePartition(partition, table)) == null;
-      return startsAtEnd && isFirstStart
-          ? RecordId.createBefore(endOffsetReader.getAsLong())
-          : RecordId.NONE;
+      return Optional.empty();
     }
     String setting = "saved.offsets.topic.id." + partition.topic();
     Object savedTopicId = saved.getOrDefault("topic_id", settings.get(setting));
@@ -123,9 +138,10 @@ final class StartResolver {
                   + " again since that offset was saved, and otherwise reset the connector's offsets")
               .formatted(partition, setting, topicId));
     }
-    return topicId.equals(Uuid.fromString(savedTopicId.toString().strip()))
-        ? RecordId.parseSourceOffset(saved)
-        : RecordId.NONE;
+    return Optional.of(
+        topicId.equals(Uuid.fromString(savedTopicId.toString().strip()))
+            ? RecordId.parseSourceOffset(saved)
+            : RecordId.NONE);
   }
 
   /** Connect finds an offset by the serialized map, so this has MirrorSourceTask's order. */

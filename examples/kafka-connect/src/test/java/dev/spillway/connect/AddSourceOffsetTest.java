@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class AddSourceOffsetTest {
   private final AddSourceOffset transformation = new AddSourceOffset();
-  private Start start = new Start(1, 2, 4, RecordId.createBefore(4));
+  private Start start = new Start(1, 2, 4, 0, RecordId.createBefore(4));
   private Map<String, ?> sourcePartition = Map.of("table", "events");
 
   @Test
@@ -23,7 +23,7 @@ class AddSourceOffsetTest {
   @Test
   void recreatedTopicHasNoPredecessor() {
     labelRecord(5);
-    start = new Start(9, 0, 0, RecordId.NONE);
+    start = new Start(9, 0, 0, 0, RecordId.NONE);
 
     assertThat(labelRecord(5)).startsWith(0, 5, 0);
   }

@@ -179,6 +179,24 @@ class SourceReaderTest implements SourceReader.Clusters, OffsetStorageReader {
   }
 
   @Test
+  void tableThatHasLostItsPositionGetsNoRecordFromBeforeTheFirstStart()
+      throws InterruptedException {
+    appendRecords(2, 1, 100);
+    startsAtEnd = true;
+    assertThat(readOffsets()).isEmpty();
+    appendRecords(1, 1, 100);
+    assertThat(readOffsets()).containsExactly(2L);
+    appendRecords(1, 1, 100);
+    reader = createReader();
+    assertThat(readOffsets()).containsExactly(3L);
+
+    positions.clear();
+    reader = createReader();
+
+    assertThat(readOffsets()).containsExactly(2L, 3L);
+  }
+
+  @Test
   void keepsPolledRecordsWhileTheLookupFails() throws InterruptedException {
     readOffsets();
     appendRecords(2, 1, 100);
