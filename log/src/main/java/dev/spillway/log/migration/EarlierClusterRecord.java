@@ -24,9 +24,13 @@ public record EarlierClusterRecord(
     boolean isRecoveryOptionUsed,
     Optional<List<Address>> seeds) {
 
-  /** Version 1 has none of these fields, and no number. Its record's key is the cluster id. */
+  /**
+   * Version 1 has none of these fields, and no number. Its record's key is the cluster id. It does
+   * not say whether {@code --force-recovery} is left over from an earlier start, so the option
+   * counts as used until the node has started without it.
+   */
   public static EarlierClusterRecord forVersion1(long recordKey) {
-    return new EarlierClusterRecord(0, recordKey, List.of(), false, Optional.empty());
+    return new EarlierClusterRecord(0, recordKey, List.of(), /* isRecoveryOptionUsed= */ true, Optional.empty());
   }
 
   /** Reads the fields after the number of {@code version} 2 or 3. */

@@ -49,7 +49,7 @@ final class ForcedRecovery {
       clearOption();
     } else if (isLeftOver(stored)) {
       LOGGER.warn(
-          "ignoring --force-recovery, which an earlier start has used; to force another recovery, start this node once without it");
+          "ignoring --force-recovery, which an earlier start may have used; to force another recovery, start this node once without it");
     } else {
       source = intactPrefix.filter(log -> log.replayEntries().getClusterId() != 0);
       if (source.isEmpty()) {

@@ -220,6 +220,29 @@ class ForcedRecoveryTest {
   }
 
   @Test
+  void optionOfAnEarlierReleaseWorksAgainOnlyAfterAStartWithoutIt() throws IOException {
+    cluster.cutAllPower();
+    cluster.disks.keySet().retainAll(List.of(0));
+    IntStream.range(0, 3).forEach(nodeId -> cluster.start(nodeId, nodeId == 0));
+    cluster.waitUntilReady();
+    cluster.append(5);
+    cluster.runForMillis(2_000);
+    cluster.cutAllPower();
+    cluster.disks.keySet().retainAll(List.of(0));
+    LegacyClusterFile.downgradeFile(cluster, 0);
+
+    cluster.start(0, true);
+    cluster.runForMillis(15_000);
+    assertThat(cluster.logs.get(0).isServing()).isFalse();
+
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.kill(0);
+    IntStream.range(0, 3).forEach(nodeId -> cluster.start(nodeId, nodeId == 0));
+    cluster.assertNothingLost();
+  }
+
+  @Test
   void incarnationsAndEpochsOfLostCommitsAreNotUsedAgain() {
     LogCluster large = new LogCluster(5, 2);
     large.kill(0);
