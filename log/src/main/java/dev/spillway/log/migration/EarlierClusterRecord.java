@@ -30,7 +30,8 @@ public record EarlierClusterRecord(
    * counts as used until the node has started without it.
    */
   public static EarlierClusterRecord forVersion1(long recordKey) {
-    return new EarlierClusterRecord(0, recordKey, List.of(), /* isRecoveryOptionUsed= */ true, Optional.empty());
+    return new EarlierClusterRecord(
+        0, recordKey, List.of(), /* isRecoveryOptionUsed= */ true, Optional.empty());
   }
 
   /** Reads the fields after the number of {@code version} 2 or 3. */

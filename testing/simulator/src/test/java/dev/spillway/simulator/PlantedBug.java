@@ -1,5 +1,6 @@
 package dev.spillway.simulator;
 
+import dev.spillway.simulator.cluster.Schema;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
@@ -52,6 +53,7 @@ enum PlantedBug {
       "getKeyGroup",
       prepend(PlantedBug::returnModulusOfCount),
       "OrderedWindows: the key of"),
+
   /** Every decided chunk is garbage, whether or not a window still needs it. */
   INPUT_DELETED_EARLY(
       "log.state.SequencerState",
@@ -87,11 +89,11 @@ enum PlantedBug {
       replaceCall("releaseSlices", CodeBuilder::pop2),
       "IsolatedViews"),
 
-  /** Each table is charged with the keys and memory of all tables. */
+  /** Each table is charged with the keys and memory of the table with many keys. */
   SHARED_TABLE_LIMITS(
       "dataflow.memory.MemoryUsage",
-      "getSize",
-      prepend(PlantedBug::returnTotalSize),
+      "getTableUsage",
+      prepend(code -> code.loadConstant(Schema.TABLE_ID).istore(1)),
       "IsolatedRefusal"),
 
   /** A restarted voter resumes without hearing from enough other disks. */
@@ -163,16 +165,6 @@ enum PlantedBug {
         ClassDesc.of(packageName, "PendingInterval"),
         "getWindow",
         MethodTypeDesc.of(ClassDesc.of(packageName, "PendingWindow")));
-  }
-
-  private static void returnTotalSize(CodeBuilder code) {
-    String packageName = "dev.spillway.dataflow.admission";
-    code.aload(0)
-        .getfield(
-            ClassDesc.of(packageName, "MemoryUsage"),
-            "total",
-            ClassDesc.of(packageName, "TableSize"))
-        .areturn();
   }
 
   private static CodeTransform prependToCall(String calleeName, Consumer<CodeBuilder> prefix) {

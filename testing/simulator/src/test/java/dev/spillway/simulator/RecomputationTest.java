@@ -19,6 +19,9 @@ class RecomputationTest implements Checker {
   private static final int LONGEST_WINDOW_MILLIS = 2000;
   private static final int KILL_OFFSET_MILLIS = 1850;
 
+  /** The open slice has 2.5% of the node's records in the window, and the one before it 15%. */
+  private static final double MAX_RECOMPUTED_SHARE = 0.07;
+
   private final Simulation simulation =
       new Simulation(
           Scenario.withoutFaults(
@@ -39,7 +42,9 @@ class RecomputationTest implements Checker {
     simulation.run(null);
 
     double recomputedCount = NodeCounters.sumCounter(nodes, "spillway_merge_recomputed_records");
-    assertThat(recomputedCount).isPositive().isLessThan(0.2 * windowRecordCount / NODE_COUNT);
+    assertThat(recomputedCount)
+        .isPositive()
+        .isLessThan(MAX_RECOMPUTED_SHARE * windowRecordCount / NODE_COUNT);
   }
 
   @Override

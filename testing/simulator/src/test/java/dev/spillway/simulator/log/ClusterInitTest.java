@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The creation of a cluster, by {@code spillway init} and by seeds on loopback. */
@@ -115,6 +116,27 @@ class ClusterInitTest {
     assertThat(cluster.logs.get(0).getState().getMembership().getMembers()).hasSize(1);
     cluster.isAutoInitEnabled = false;
     restartAll(cluster);
+    cluster.assertNothingLost();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "3, false", "3, true", "7, false", "7, true"})
+  void nodesRestartWithANewSeedThatIsNotRunning(int nodeCount, boolean isFullStop) {
+    cluster.create(1);
+    ClusterIdentityTest.addNodes(cluster, IntStream.range(1, nodeCount).toArray());
+    cluster.seeds.put(1, cluster.getAddress(99));
+
+    if (isFullStop) {
+      restartAll(cluster);
+    } else {
+      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+        cluster.kill(nodeId);
+        cluster.start(nodeId);
+        cluster.waitUntilReady();
+        cluster.append(1);
+      }
+    }
+
     cluster.assertNothingLost();
   }
 }

@@ -189,7 +189,6 @@ final class LogCluster {
     long clusterId = ClusterFounder.createClusterId(random);
     state.continueAsNewCluster(clusterId, state.getTimeMillis());
     nextSequence = Math.toIntExact(state.getEventCount());
-    nextOffset = 0;
     for (int nodeId : seeds.keySet()) {
       Disk disk = disks.get(nodeId).mount(tool, "raft");
       for (String name : disk.listFiles()) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,12 +94,31 @@ class RestoreTest {
     cluster.assertNothingLost();
   }
 
+  /** The operator has put back plain copies, and then decides to keep the later history. */
+  @Test
+  void forcedRecoveryKeepsTheLaterHistoryBesideOldDisks() {
+    LogCluster cluster = new LogCluster(2, 5);
+    Map<Integer, SimulatedDisk> copies = copyDisks(cluster);
+    ClusterIdentityTest.addNodes(cluster, 2, 3, 4);
+    cluster.cutAllPower();
+    cluster.disks.putAll(copies);
+
+    IntStream.range(0, 5).forEach(nodeId -> cluster.start(nodeId, true));
+
+    cluster.assertNothingLost();
+  }
+
+  private static Map<Integer, SimulatedDisk> copyDisks(LogCluster cluster) {
+    Map<Integer, SimulatedDisk> copies = new TreeMap<>();
+    cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
+    return copies;
+  }
+
   /** The copy has no events. The later nodes have higher terms, and an event that it lacks. */
   private static LogCluster restoreStoppedCopy(int copiedCount, int grownCount) throws IOException {
     LogCluster cluster = new LogCluster(copiedCount, 5);
     cluster.runForMillis(500);
-    Map<Integer, SimulatedDisk> copies = new TreeMap<>();
-    cluster.disks.forEach((nodeId, disk) -> copies.put(nodeId, disk.copyDurableContent()));
+    Map<Integer, SimulatedDisk> copies = copyDisks(cluster);
     for (int round = 0; round < 3; round++) {
       restartAll(cluster);
     }
