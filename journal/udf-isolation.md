@@ -30,6 +30,19 @@ A model that a call loads lazily, and that never fits, ends three fresh executor
 **A replaced function.** Waiting windows are bound to the old version. Substituting the function in the router was rejected: two copies of a unit could use different versions,
 and with a UDF in `GROUP BY` a record could count twice. The sequencer rebinds the windows instead, and starts a new generation, which discards all earlier contributions.
 
+## Measurements
+
+Three nodes on one busy machine got 2,100 events/s over HTTP, while the initializer of two views failed for ten minutes.
+
+| | |
+|---|---|
+| Result | All 1,286,800 events were counted in all four views, with no dead letter and no refusal. Release 0.6.0 made 1,333 dead letters in a wait of 5 s at a lower rate |
+| The table's plain view | One window was later than 300 ms, the first |
+| A node after 8 minutes | 32 jobs and 15 merges, and an index of 160,000 chunks at about 850 bytes each. Its main loop went from 19% of a core at 3 minutes to 26% |
+| Catching up | About 35 s |
+
+With the `fraud` workload at 80,000 events/s, the first worker connected 1.3 to 1.5 s after the start of a ramp of 2 s, against 1.6 s for 0.6.0. The machine was too busy to compare delays.
+
 ## Failed attempts
 
 - The pieces of a failed task ran on while a suspect waited for its fresh executor. A valid UDF of 7 s then cost 8 executors instead of 4, and records that all kill their executor never reached three attempts. Pieces now wait for the first suspect.
@@ -37,4 +50,5 @@ and with a UDF in `GROUP BY` a record could count twice. The sequencer rebinds t
 ## Cost
 
 Each marked record costs one more executor. A replaced function starts new executors, also in a burst. With several pools, nodes borrow no workers for UDFs.
-Two models of one jar that fit only one at a time now cost an executor every few seconds, where they were separated.
+Two models of one jar that fit only one at a time now cost an executor every few seconds, where they were separated. In one run such a view fell 55 s behind,
+without a dead letter, in stalls that were too short to be reported. Three in a row now are.
