@@ -108,7 +108,9 @@ class OverloadIT {
             probes.sendRecords(0, 100, 50_000);
             return run.getCluster().send(run.getCluster().createRequest(0, "/metrics")).body();
           },
-          text -> !text.contains("spillway_merge_spilled_bytes_total 0.0"));
+          text ->
+              text.lines()
+                  .anyMatch(line -> line.matches("spillway_merge_spilled_bytes_total [1-9].*")));
       run.awaitResults("too many bytes");
 
       probes.assertOnlyAcknowledgedAreCounted();

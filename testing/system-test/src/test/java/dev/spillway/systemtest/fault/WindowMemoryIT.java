@@ -229,7 +229,7 @@ class WindowMemoryIT {
     startCluster(script, BATCH_BYTES);
     run.awaitValue(
         "enough of a window", () -> Instant.now().getEpochSecond() % 10, second -> second < 3);
-    assertThat(postEvents("first", Stream.of("{\"id\":5000}")).statusCode()).isEqualTo(200);
+    assertThat(postEvents("first", Stream.of("{\"id\":20000}")).statusCode()).isEqualTo(200);
 
     run.getCluster()
         .executeSql(
@@ -239,8 +239,8 @@ class WindowMemoryIT {
                 .replace("CREATE", "CREATE OR REPLACE")
                 .replace("20000", "1"));
 
-    assertThat(postDocuments(5_000).statusCode()).isEqualTo(200);
-    awaitRows(5_001);
+    assertThat(postDocuments(20_000).statusCode()).isEqualTo(200);
+    awaitRows(20_001);
   }
 
   @Test
