@@ -2,6 +2,7 @@ package dev.spillway.worker;
 
 import dev.spillway.worker.WorkerSession.Evaluation;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
+import dev.spillway.worker.jar.UdfInitializers;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -54,12 +55,12 @@ final class SuspectMonitor {
       started.complete(true);
       while (!isStopped) {
         LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-        Evaluation evaluation = session.getEvaluation();
         Optional<ThreadInfo> halting = findHaltingThread();
         if (halting.isPresent()) {
-          if (evaluation != null && isHaltOfEvaluation(halting.get())) {
-            session.reportFailure(
-                evaluation, "the evaluation halted the JVM", halting.get().getStackTrace());
+          // The evaluation can start while the threads are being listed, so it is read afterwards.
+          Evaluation evaluation = session.getEvaluation();
+          if (evaluation != null && !isRequestedByExecutor(halting.get())) {
+            reportHalt(evaluation, halting.get());
           }
           return;
         }
@@ -77,13 +78,28 @@ final class SuspectMonitor {
         .map(thread -> threads.getThreadInfo(thread.getThreadId(), Integer.MAX_VALUE));
   }
 
-  /** Threads that are older than this evaluation belong to the executor or to other records. */
-  private boolean isHaltOfEvaluation(ThreadInfo thread) {
-    return (thread.getThreadId() == taskThread.threadId()
-            || thread.getThreadId() > monitorThread.threadId())
-        && Arrays.stream(thread.getStackTrace())
-            .noneMatch(frame -> frame.getClassName().equals(ExecutorUdfLoader.class.getName()))
-        && !ExitSignals.hasReceivedSignal();
+  /**
+   * Threads that are older than this evaluation belong to the executor, to an initializer or to
+   * other records. Once an initializer has created a thread, any other thread may work for it.
+   */
+  private void reportHalt(Evaluation evaluation, ThreadInfo thread) {
+    boolean isTaskThread = thread.getThreadId() == taskThread.threadId();
+    boolean isNewThread = thread.getThreadId() > monitorThread.threadId();
+    StackTraceElement[] stack = thread.getStackTrace();
+    if (!isTaskThread
+        && UdfInitializers.hasCreatedThread()
+        && (isNewThread || Arrays.stream(stack).anyMatch(UdfInitializers::isUdfFrame))) {
+      session.reportStateFailure(
+          evaluation, "a function halted the JVM in a thread of a static initializer");
+    } else if (isTaskThread || isNewThread) {
+      session.reportFailure(evaluation, "the evaluation halted the JVM", stack);
+    }
+  }
+
+  private static boolean isRequestedByExecutor(ThreadInfo halting) {
+    return ExitSignals.hasReceivedSignal()
+        || Arrays.stream(halting.getStackTrace())
+            .anyMatch(frame -> frame.getClassName().equals(ExecutorUdfLoader.class.getName()));
   }
 
   private static Object findHaltLock() {

@@ -8,6 +8,7 @@ import dev.spillway.worker.WorkerSession.Evaluation;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarDownloader;
 import dev.spillway.worker.jar.UdfFailures;
+import dev.spillway.worker.jar.UdfInitializers;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.lang.management.ManagementFactory;
@@ -159,7 +160,8 @@ final class Watchdog {
       if (!isSameStep) {
         initializerNanos = 0;
       } else if (initializerNanos < initializerTimeoutNanos
-          && UdfFailures.isInInitializer(taskThread.getStackTrace())) {
+          && (UdfFailures.isInInitializer(taskThread.getStackTrace())
+              || UdfInitializers.isAnyRunning())) {
         initializerNanos += unloadedNanos;
       }
       stepCount = evaluation.getStepCount();

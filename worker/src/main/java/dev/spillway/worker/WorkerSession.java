@@ -11,6 +11,7 @@ import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.worker.jar.UdfFailures;
+import dev.spillway.worker.jar.UdfInitializers;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.DropPlan;
@@ -187,11 +188,16 @@ public final class WorkerSession implements ConnectionListener {
    * @param stack that of the thread which hangs or exits
    */
   void reportFailure(Evaluation failed, String reason, StackTraceElement[] stack) {
-    boolean isInInitializer = UdfFailures.isInInitializer(stack);
+    boolean isInInitializer = UdfFailures.isInInitializer(stack) || UdfInitializers.isAnyRunning();
     reportFailure(
         failed.message,
         isInInitializer,
         isInInitializer ? reason + " in a static initializer" : reason);
+  }
+
+  /** Tells the router that this process ends for a cause outside {@code failed}. Thread-safe. */
+  void reportStateFailure(Evaluation failed, String reason) {
+    reportFailure(failed.message, true, reason);
   }
 
   private void reportFailure(RouterMessage message, boolean isStateFailure, String reason) {

@@ -35,6 +35,17 @@ public final class FaultyFunctions {
     if (action.startsWith("in-thread-")) {
       CompletableFuture.supplyAsync(() -> perform(action.substring("in-thread-".length()))).join();
     }
+    if (action.startsWith("in-new-thread-")) {
+      String threadAction = action.substring("in-new-thread-".length());
+      CompletableFuture.runAsync(() -> perform(threadAction), task -> new Thread(task).start())
+          .join();
+    }
+    if (action.equals("exit-in-model-thread")) {
+      CompletableFuture.runAsync(() -> perform("exit"), ThreadedModel.EXECUTOR).join();
+    }
+    if (action.equals("recurse")) {
+      return performInDeepStack("", Integer.MAX_VALUE);
+    }
     if (action.startsWith("halt-")) {
       Runtime.getRuntime().halt(Integer.parseInt(action.substring("halt-".length())));
     }
@@ -192,6 +203,16 @@ public final class FaultyFunctions {
 
   private static final class FaultyModel {
     static final boolean IS_LOADED = perform(initializerAction);
+  }
+
+  private static final class ThreadedModel {
+    static final ExecutorService EXECUTOR = startExecutor();
+  }
+
+  private static ExecutorService startExecutor() {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    CompletableFuture.runAsync(() -> {}, executor).join();
+    return executor;
   }
 
   /** The test's directory is also the executor's cache directory. */

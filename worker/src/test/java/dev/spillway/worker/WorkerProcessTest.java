@@ -328,11 +328,12 @@ class WorkerProcessTest {
         .contains(new TaskFailed(1, false, "the evaluation halted the JVM"));
   }
 
-  @Test
-  void doesNotBlameARecordForASlowStaticInitializer() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"initialize", "in-thread-initialize"})
+  void doesNotBlameARecordForASlowStaticInitializer(String action) throws Exception {
     Peer worker = startReadyWorker();
 
-    sendTask(worker, 1, 1_000, false, "initialize");
+    sendTask(worker, 1, 1_000, false, action);
 
     assertThat(worker.receiveWorkerMessage()).isInstanceOf(TaskCompleted.class);
   }
@@ -409,6 +410,10 @@ class WorkerProcessTest {
     "in-initializer-allocate, true, need more heap",
     "in-initializer-in-deep-stack-allocate, true, need more heap",
     "in-thread-in-initializer-throw, true, NoSuchFileException: model",
+    "in-initializer-recurse, true, StackOverflowError",
+    "in-initializer-in-new-thread-exit, true, halted the JVM",
+    "exit-in-model-thread, true, halted the JVM in a thread of a static initializer",
+    "in-new-thread-exit, false, halted the JVM",
     "allocate-beside-model, true, need more heap",
     "allocate, false, OutOfMemoryError"
   })

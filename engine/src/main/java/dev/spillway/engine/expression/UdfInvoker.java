@@ -104,7 +104,7 @@ final class UdfInvoker implements RowFunction {
     }
     udfs.prepareCall(classLoader);
     try {
-      Object value = method.invoke(null, argumentValues);
+      Object value = invokeAgainAfterStackOverflow();
       progress.reportStage(EvaluationProgress.NO_CALL);
       return value;
     } catch (InvocationTargetException | LinkageError e) {
@@ -120,6 +120,24 @@ final class UdfInvoker implements RowFunction {
     } finally {
       udfs.finishCall();
     }
+  }
+
+  /**
+   * The stack trace of a StackOverflowError is too short to show whether a static initializer threw
+   * it. If one did, the second call fails with a {@link LinkageError}.
+   */
+  private @Nullable Object invokeAgainAfterStackOverflow()
+      throws InvocationTargetException, IllegalAccessException {
+    try {
+      return method.invoke(null, argumentValues);
+    } catch (InvocationTargetException e) {
+      if (!(e.getCause() instanceof StackOverflowError)) {
+        throw e;
+      }
+    } catch (StackOverflowError _) {
+      // Reflection does not wrap an error of the initializer of the method's own class.
+    }
+    return method.invoke(null, argumentValues);
   }
 
   private long getEpochMillis(Instant instant) {

@@ -47,6 +47,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
     WeakReference<ClassLoader> reference = loaders.get(hashes);
     ClassLoader loader = reference == null ? null : reference.get();
     if (loader == null) {
+      UdfInitializers.observeNewThreads();
       try {
         loader =
             new VerifyingClassLoader(

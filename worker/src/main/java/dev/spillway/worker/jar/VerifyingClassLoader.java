@@ -27,12 +27,15 @@ final class VerifyingClassLoader extends URLClassLoader {
     registerAsParallelCapable();
   }
 
+  /** Identifies the frames of UDF classes in a stack trace. */
+  static final String NAME = "udf";
+
   private final List<JarFile> jars = new ArrayList<>();
   private final Consumer<String> damageHandler;
 
   /** {@code damageHandler} receives a description of the damage, and must not return normally. */
   VerifyingClassLoader(List<Path> files, Consumer<String> damageHandler) throws IOException {
-    super(new URL[0], getPlatformClassLoader());
+    super(NAME, new URL[0], getPlatformClassLoader());
     this.damageHandler = damageHandler;
     for (Path file : files) {
       addURL(file.toUri().toURL());
