@@ -74,7 +74,7 @@ class PausedResultTest {
     assertThat(encoders).allMatch(encoder -> encoder.encodeChunk(chunkBytes).rowCount() > 0);
   }
 
-  private static long measureUsedHeap() {
+  static long measureUsedHeap() {
     ManagementFactory.getMemoryMXBean().gc();
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }

@@ -109,8 +109,13 @@ final class Plans {
 
     /** Ranks by the first aggregate, descending, then by key. */
     ViewBuilder setTopK(int limit, Integer... partitionKeys) {
-      List<SortKey> order = new ArrayList<>();
-      order.add(new SortKey(outputs.get(keys.size()).expression(), true, false));
+      SortKey firstAggregate = new SortKey(outputs.get(keys.size()).expression(), true, false);
+      return setTopK(firstAggregate, limit, partitionKeys);
+    }
+
+    /** Ranks by {@code sortKey}, then by key. */
+    ViewBuilder setTopK(SortKey sortKey, int limit, Integer... partitionKeys) {
+      List<SortKey> order = new ArrayList<>(List.of(sortKey));
       for (int index = 0; index < keys.size(); index++) {
         order.add(new SortKey(getKey(index), false, true));
       }

@@ -49,7 +49,7 @@ public final class RankedRuns {
     for (var ranges = runs.readRanges(); ranges.hasNext(); ) {
       SortedRuns.Range range = ranges.next();
       ViewFinalizer finalizer = createFinalizer.apply(range.table());
-      var groups = finalizer.listRankedGroups(range.groups()).iterator();
+      var groups = finalizer.readRankedGroups(range.groups());
       ranked =
           ranked.withRun(
               Iterators.transform(groups, group -> encodeEntry(range.table(), group)), store);

@@ -1,9 +1,8 @@
 package dev.spillway.engine.result;
 
 import dev.spillway.engine.aggregate.KeyIndex;
-import dev.spillway.engine.expression.Evaluator;
-import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
+import dev.spillway.engine.spill.Iterators;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.RowFailures;
@@ -11,21 +10,32 @@ import dev.spillway.engine.vector.ValueVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the first groups of each top-k partition in a bounded heap. Sort keys are compared as
  * encoded bytes, so a group that does not displace another allocates nothing.
+ *
+ * <p>Computed sort keys can be far larger than the groups, and the memory pool counts only those.
+ * So once the retained keys are as large as the table, a further entry retains only a prefix of its
+ * key. Two entries whose retained bytes do not decide their order are encoded again.
  */
 final class TopKSelector {
-  private static final Comparator<Entry> RANK_ORDER =
-      (left, right) -> Arrays.compareUnsigned(left.sortKey, right.sortKey);
+  private static final int PREFIX_BYTES = 64;
+
+  /** What the retained keys may take in addition to the size of the table. */
+  private static final int EXTRA_KEY_BYTES = 4 << 20;
 
   private final TopK topK;
   private final GroupCursor cursor;
-  private final Evaluator[] sortKeys;
+  private final SortKeyEncoder encoder;
+  private final Supplier<GroupCursor> createCursor;
+  private final Comparator<Entry> rankOrder = this::compareEntries;
   private final ValueVector[] partitionKeys;
   private final KeyIndex partitions;
   private final int[] partitionByRow;
@@ -34,13 +44,18 @@ final class TopKSelector {
   /** Per partition; the head is the entry with the worst rank. */
   private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
 
-  TopKSelector(TopK topK, GroupCursor cursor) {
+  /** Restores truncated keys. It has a cursor of its own, so that the loaded rows stay valid. */
+  private @Nullable SortKeyEncoder restoringEncoder;
+
+  private long freeKeyBytes;
+
+  /** {@code createCursor} returns a further cursor of the table, which has {@code tableBytes}. */
+  TopKSelector(TopK topK, GroupCursor cursor, Supplier<GroupCursor> createCursor, long tableBytes) {
     this.topK = topK;
     this.cursor = cursor;
-    sortKeys =
-        topK.sortKeys().stream()
-            .map(key -> cursor.compiler.compileStored(key.expression()))
-            .toArray(Evaluator[]::new);
+    this.createCursor = createCursor;
+    encoder = new SortKeyEncoder(topK.sortKeys(), cursor);
+    freeKeyBytes = tableBytes + EXTRA_KEY_BYTES;
     partitionKeys =
         topK.partitionKeys().stream().map(index -> cursor.keys[index]).toArray(ValueVector[]::new);
     partitions =
@@ -50,35 +65,54 @@ final class TopKSelector {
 
   /** Offers the cursor's rows, which are {@code groups} from index {@code start}. */
   void addRows(int[] groups, int start, RowFailures failures) {
-    for (Evaluator key : sortKeys) {
-      failures.collect(key.evaluate(cursor.rows), cursor.rows, "ORDER BY");
-    }
-    failures.removeFailedRows(cursor.rows);
+    encoder.evaluateRows(failures);
     partitions.addRows(partitionKeys, cursor.rows, partitionByRow);
     for (int index = 0; index < cursor.rows.count; index++) {
       int row = cursor.rows.rows[index];
       if (partitionByRow[row] == heaps.size()) {
-        heaps.add(new PriorityQueue<>(1, RANK_ORDER.reversed()));
+        heaps.add(new PriorityQueue<>(1, rankOrder.reversed()));
       }
       addRow(heaps.get(partitionByRow[row]), row, groups[start + row]);
     }
   }
 
   private void addRow(PriorityQueue<Entry> heap, int row, int group) {
-    byte[] worstKey = heap.size() < topK.limit() ? null : heap.element().sortKey;
+    byte[] worstKey = heap.size() < topK.limit() ? null : getSortKey(heap.element());
     sortKey.setSize(0);
-    for (int index = 0; index < sortKeys.length; index++) {
-      SortKey order = topK.sortKeys().get(index);
-      KeyEncoding.appendSortKey(
-          sortKey, sortKeys[index].getResult(), row, order.descending(), order.nullsFirst());
+    for (int index = 0; index < topK.sortKeys().size(); index++) {
+      encoder.appendValue(sortKey, index, row);
       if (worstKey != null && isPrefixAfter(worstKey)) {
         return;
       }
     }
     if (worstKey != null) {
-      heap.remove();
+      freeKeyBytes += heap.remove().retainedKey.length;
     }
-    heap.add(new Entry(sortKey.toArray(), group));
+    boolean isTruncated = sortKey.getSize() > Math.max(PREFIX_BYTES, freeKeyBytes);
+    byte[] retainedKey =
+        Arrays.copyOf(sortKey.getArray(), isTruncated ? PREFIX_BYTES : sortKey.getSize());
+    freeKeyBytes -= retainedKey.length;
+    heap.add(new Entry(retainedKey, isTruncated, group));
+  }
+
+  private int compareEntries(Entry left, Entry right) {
+    if (left.isTruncated || right.isTruncated) {
+      int length = Math.min(left.retainedKey.length, right.retainedKey.length);
+      if (Arrays.equals(left.retainedKey, 0, length, right.retainedKey, 0, length)) {
+        return Arrays.compareUnsigned(getSortKey(left), getSortKey(right));
+      }
+    }
+    return Arrays.compareUnsigned(left.retainedKey, right.retainedKey);
+  }
+
+  private byte[] getSortKey(Entry entry) {
+    if (!entry.isTruncated) {
+      return entry.retainedKey;
+    }
+    if (restoringEncoder == null) {
+      restoringEncoder = new SortKeyEncoder(topK.sortKeys(), createCursor.get());
+    }
+    return restoringEncoder.encodeGroup(entry.group);
   }
 
   /** Returns whether the part of the sort key encoded so far ranks after {@code otherKey}. */
@@ -108,21 +142,21 @@ final class TopKSelector {
   }
 
   /** As {@link #getRanking}, with keys that order the groups of several tables. */
-  List<RankedGroup> listRankedGroups() {
-    List<RankedGroup> groups = new ArrayList<>();
-    for (int partition : listSortedPartitions()) {
-      Entry[] entries = listSortedEntries(partition);
-      cursor.load(new int[] {entries[0].group}, 0);
-      sortKey.setSize(0);
-      for (ValueVector key : partitionKeys) {
-        KeyEncoding.append(sortKey, key, 0);
-      }
-      byte[] partitionKey = sortKey.toArray();
-      for (Entry entry : entries) {
-        groups.add(new RankedGroup(partitionKey, entry.sortKey, entry.group));
-      }
+  Iterator<RankedGroup> readRankedGroups() {
+    return Iterators.flatten(Arrays.stream(listSortedPartitions()).iterator(), this::readPartition);
+  }
+
+  private Iterator<RankedGroup> readPartition(int partition) {
+    Entry[] entries = listSortedEntries(partition);
+    cursor.load(new int[] {entries[0].group}, 0);
+    sortKey.setSize(0);
+    for (ValueVector key : partitionKeys) {
+      KeyEncoding.append(sortKey, key, 0);
     }
-    return groups;
+    byte[] partitionKey = sortKey.toArray();
+    return Iterators.transform(
+        Arrays.asList(entries).iterator(),
+        entry -> new RankedGroup(partitionKey, getSortKey(entry), entry.group));
   }
 
   private int[] listSortedPartitions() {
@@ -133,7 +167,7 @@ final class TopKSelector {
 
   private Entry[] listSortedEntries(int partition) {
     Entry[] entries = heaps.get(partition).toArray(new Entry[0]);
-    Arrays.sort(entries, RANK_ORDER);
+    Arrays.sort(entries, rankOrder);
     return entries;
   }
 
@@ -153,11 +187,13 @@ final class TopKSelector {
   }
 
   private static final class Entry {
-    final byte[] sortKey;
+    final byte[] retainedKey;
+    final boolean isTruncated;
     final int group;
 
-    Entry(byte[] sortKey, int group) {
-      this.sortKey = sortKey;
+    Entry(byte[] retainedKey, boolean isTruncated, int group) {
+      this.retainedKey = retainedKey;
+      this.isTruncated = isTruncated;
       this.group = group;
     }
   }

@@ -14,6 +14,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -103,8 +104,8 @@ public final class ViewFinalizer {
   }
 
   /** Returns the first of {@code groups} in each top-k partition, in the order of the result. */
-  List<TopKSelector.RankedGroup> listRankedGroups(int[] groups) {
-    return rankGroups(groups).listRankedGroups();
+  Iterator<TopKSelector.RankedGroup> readRankedGroups(int[] groups) {
+    return rankGroups(groups).readRankedGroups();
   }
 
   /**
@@ -291,7 +292,12 @@ public final class ViewFinalizer {
   }
 
   private TopKSelector rankGroups(int[] groups) {
-    TopKSelector selector = new TopKSelector(view.topK().orElseThrow(), cursor);
+    TopKSelector selector =
+        new TopKSelector(
+            view.topK().orElseThrow(),
+            cursor,
+            () -> new GroupCursor(view, table, windowStart, windowEnd, cursor.maxRowBytes),
+            table.getMemoryBytes());
     for (int start = 0; start < groups.length; start += cursor.capacity) {
       int count = cursor.load(groups, start);
       filterRows(having, "HAVING");
