@@ -4,6 +4,7 @@ import static dev.spillway.log.state.SequencerFixture.TABLE;
 import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view with a UDF and windows of 1 s, which has ten windows without a result. */
 class WaitingViewsTest {
@@ -65,6 +67,23 @@ class WaitingViewsTest {
     assertViewOfInput(newView);
     assertThat(findWindow(0).getGeneration()).isOne();
     assertThat(findWindow(5).isComplete()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "U12: only a call in the view's latest version shows the types of a function",
+      withExceptions = AssertionError.class)
+  void replacedFunctionAppliesAfterTheViewHasStoppedCallingIt() {
+    ViewDefinition withoutCall = SequencerFixture.createView(VIEW_ID, 1_000);
+    reportStall(true);
+    log.setViews(withoutCall);
+
+    log.applyAsLeader(
+        new Command.UpdateCatalog(
+            log.state.getCatalogVersion(),
+            new Catalog(99, List.of(TABLE), List.of(withoutCall), List.of(createFunction("new")))));
+
+    assertViewOfInput(createView("new", DataType.INT));
   }
 
   @Test
@@ -127,8 +146,12 @@ class WaitingViewsTest {
     return (ViewWindow) log.state.getWindows().findInterval(id).orElseThrow();
   }
 
+  private static FunctionDefinition createFunction(String jarHash) {
+    return new FunctionDefinition("is_open", "Shops", "isOpen", List.of(jarHash));
+  }
+
   private static ViewDefinition createView(String jarHash, DataType argumentType) {
-    var function = new FunctionDefinition("is_open", "Shops", "isOpen", List.of(jarHash));
+    FunctionDefinition function = createFunction(jarHash);
     List<Expression> arguments = List.of(new Expression.Literal(argumentType, 1L));
     return SequencerFixture.createView(VIEW_ID, 1_000)
         .mapRecordExpressions(_ -> new Expression.UdfCall(DataType.BOOLEAN, function, arguments));
