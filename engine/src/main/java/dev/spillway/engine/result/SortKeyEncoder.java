@@ -12,6 +12,7 @@ final class SortKeyEncoder {
   private final List<SortKey> sortKeys;
   private final GroupCursor cursor;
   private final Evaluator[] evaluators;
+  private final ByteArena groupKey = new ByteArena(64);
 
   SortKeyEncoder(List<SortKey> sortKeys, GroupCursor cursor) {
     this.sortKeys = sortKeys;
@@ -40,11 +41,11 @@ final class SortKeyEncoder {
   /** Loads {@code group}, whose sort keys must not fail, and returns all of them. */
   byte[] encodeGroup(int group) {
     cursor.load(new int[] {group}, 0);
-    ByteArena output = new ByteArena(64);
+    groupKey.setSize(0);
     for (int keyIndex = 0; keyIndex < evaluators.length; keyIndex++) {
       evaluators[keyIndex].evaluate(cursor.rows);
-      appendValue(output, keyIndex, 0);
+      appendValue(groupKey, keyIndex, 0);
     }
-    return output.toArray();
+    return groupKey.toArray();
   }
 }
