@@ -162,7 +162,9 @@ final class Watchdog {
       } else if (initializerNanos < initializerTimeoutNanos
           && (UdfFailures.isInInitializer(taskThread.getStackTrace())
               || UdfInitializers.isAnyRunning())) {
-        initializerNanos += unloadedNanos;
+        // A thread that waits for another's initializer is runnable, and uses no CPU time.
+        initializerNanos += usedNanos == 0 ? CHECK_INTERVAL_NANOS : unloadedNanos;
+        observedStepNanos = 0;
       }
       stepCount = evaluation.getStepCount();
       // Before the first step, only built-in work tells a slow record from a cold JVM.

@@ -9,6 +9,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.NoSuchFileException;
+import java.util.Collections;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 
 /** A UDF that fails in the way that its argument names. */
 public final class FaultyFunctions {
+  private static final CompletableFuture<Boolean> PRELOAD_START = new CompletableFuture<>();
+
   private static String initializerAction = "";
   private static byte[] model = {};
 
@@ -42,6 +45,11 @@ public final class FaultyFunctions {
     }
     if (action.equals("exit-in-model-thread")) {
       CompletableFuture.runAsync(() -> perform("exit"), ThreadedModel.EXECUTOR).join();
+    }
+    if (action.equals("await-preloaded-model")) {
+      Thread.ofPlatform().daemon().start(PreloadedModel::triggerInitializer);
+      PRELOAD_START.join();
+      return PreloadedModel.IS_LOADED;
     }
     if (action.equals("recurse")) {
       return performInDeepStack("", Integer.MAX_VALUE);
@@ -203,6 +211,15 @@ public final class FaultyFunctions {
 
   private static final class FaultyModel {
     static final boolean IS_LOADED = perform(initializerAction);
+  }
+
+  /** Its initializer takes 6 s, for which a thread that needs the class is runnable. */
+  private static final class PreloadedModel {
+    static final boolean IS_LOADED =
+        PRELOAD_START.complete(true)
+            && Collections.nCopies(10, "sleep").stream().allMatch(FaultyFunctions::perform);
+
+    static void triggerInitializer() {}
   }
 
   private static final class ThreadedModel {

@@ -329,7 +329,7 @@ class WorkerProcessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"initialize", "in-thread-initialize"})
+  @CsvSource({"initialize", "in-thread-initialize", "await-preloaded-model"})
   void doesNotBlameARecordForASlowStaticInitializer(String action) throws Exception {
     Peer worker = startReadyWorker();
 
