@@ -6,6 +6,6 @@
 
 **Options.** A limit on the key would have omitted valid groups from the result. Instead, keys beyond the size of the table are truncated, and computed again when their prefixes are equal.
 
-**Test.** `LongSortKeyTest`.
+**Test.** `RankingMemoryTest`.
 
 **Cost.** None while the keys are no larger than the table. Truncated keys with a common prefix are computed O(log k) times each, so the example takes minutes of CPU time on its view's own thread.

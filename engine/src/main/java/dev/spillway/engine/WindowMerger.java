@@ -44,6 +44,12 @@ public final class WindowMerger {
   static final int MAX_ROW_BYTES =
       (int) Math.min(512 << 20, (16 << 20) + Runtime.getRuntime().maxMemory() / 10);
 
+  /**
+   * A top-k with partition keys can keep every group, each with an entry, a sort key and a heap of
+   * its own. Without them, its limit bounds the entries.
+   */
+  private static final long RANKING_BYTES_PER_GROUP = 200;
+
   /** The digest of candidates that differ in theirs. No set of dead letters matches it. */
   private static final long CONFLICT_DIGEST = -1;
 
@@ -169,9 +175,12 @@ public final class WindowMerger {
     return state.getKeyCount();
   }
 
-  /** Returns the memory of the state that is not spilled. */
+  /** Returns the memory of the state that is not spilled, and of what ranking it will allocate. */
   public long getMemoryBytes() {
-    return state.getMemoryBytes();
+    boolean isRankedByPartition =
+        view != null && view.topK().filter(topK -> !topK.partitionKeys().isEmpty()).isPresent();
+    return state.getMemoryBytes()
+        + (isRankedByPartition ? RANKING_BYTES_PER_GROUP * state.getKeyCount() : 0);
   }
 
   /** Returns at least the length of the strings of any one group that is not spilled. */

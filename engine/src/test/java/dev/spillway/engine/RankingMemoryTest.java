@@ -19,11 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The computed sort keys of a top-k can be far larger than its groups, which the pool counts. */
-class LongSortKeyTest {
+/** The sort keys and heaps of a top-k can be far larger than its groups. */
+class RankingMemoryTest {
   private static final int GROUP_COUNT = 1_000;
   private static final int LIMIT = 900;
   private static final int KEY_BYTES = 100_000;
+  private static final int BLOCK_BYTES = 256 << 10;
 
   /** With LPAD the keys differ only at their end, and with RPAD at their start. */
   @ParameterizedTest
@@ -45,30 +46,47 @@ class LongSortKeyTest {
 
   @Test
   void retainsFewKeysWhileItRanks() {
-    TablePlan plan = createPlan(ScalarFunction.RPAD, true);
+    WindowMerger merger = mergeEvents(createPlan(ScalarFunction.RPAD, true), createEvents());
+
+    assertThat(measureRankingBytes(merger)).isLessThan((long) LIMIT * KEY_BYTES / 2);
+  }
+
+  @Test
+  void countsTheRankingOfAPartitionPerGroup() {
+    ViewBuilder view = new ViewBuilder(List.of(Plans.ID), Plans.COUNT_ALL).setTopK(1, 0);
+    List<String> events = IntStream.range(0, 250_000).mapToObj("{'id':%d}"::formatted).toList();
+    WindowMerger merger = mergeEvents(Plans.createPlan(view), events);
+    long countedBytes = merger.getMemoryBytes();
+
+    assertThat(measureRankingBytes(merger)).isLessThan(countedBytes);
+  }
+
+  private static WindowMerger mergeEvents(TablePlan plan, List<String> events) {
     Combiner combiner = new Combiner(plan);
     combiner.add(
-        new TaskExecutor(plan, Pipeline.UDFS)
-            .execute(List.of(Pipeline.createRange(0, 0, createEvents()))));
+        new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(Pipeline.createRange(0, 0, events))));
     WindowMerger merger = new WindowMerger(plan, 1);
     merger.add(combiner.split(1, KeyGroups.SINGLE)[0]);
-    merger.spillState(new BlockStore(1 << 20, block -> block::duplicate));
+    return merger;
+  }
+
+  /** Spills all groups as one range, and returns the memory of that range and its ranking. */
+  private static long measureRankingBytes(WindowMerger merger) {
+    merger.spillState(new BlockStore(BLOCK_BYTES, block -> block::duplicate));
     long initialBytes = PausedResultTest.measureUsedHeap();
     List<Long> usedBytes = new ArrayList<>();
-
     merger.rankRuns(
         0,
         1000,
         new BlockStore(
-            1 << 20,
+            BLOCK_BYTES,
             _ -> {
               if (usedBytes.isEmpty()) {
                 usedBytes.add(PausedResultTest.measureUsedHeap() - initialBytes);
               }
               return () -> ByteBuffer.allocate(0);
             }));
-
-    assertThat(usedBytes.getFirst()).isLessThan((long) LIMIT * KEY_BYTES / 2);
+    return usedBytes.getFirst();
   }
 
   private static TablePlan createPlan(ScalarFunction padding, boolean isDescending) {
