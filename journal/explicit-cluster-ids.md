@@ -39,7 +39,7 @@ The request is refused at once while a seed is absent, so a retry cannot have a 
 |---|---|
 | A new id when one node grows, as before | Joining and draining nodes had to follow the change while they ran, which caused [N204](bugs/n204-join-during-drain-splits-cluster.md) |
 | A new id at each restart of a sole node | Five lines, and the histories can never mix. But an old disk would be refused instead of catching up, and a joining node would be locked out |
-| A cluster of one node never grows | The only option that closes the case below. It ends `autoscale` and `--max-nodes` from one node |
+| A cluster of one node never grows | It ends `autoscale` and `--max-nodes` from one node |
 | **Each message carries the epoch of the sender's members** | Chosen. A sole member has committed every change itself, so a later epoch proves that its disk is old. It then discards its log, or stops serving if it has resumed |
 
 **The id of an upgraded cluster.** The Kafka cluster id would let a disk that 0.6.0 had separated by a recovery or a copy join again. The current branch would refuse a disk from before a growth.
@@ -50,10 +50,7 @@ The new log's term is still 100,000 above the old one, because a power loss may 
 
 ## What remains
 
-A sole node's old disk serves alone if its seeds are unchanged and no other node reaches it within 1.5 s. A plain restart of that node at the time of the copy has the same inputs, and must serve.
-`DIR.members` covered this when only the data directory was rolled back, and not when the machine was. The grown cluster's data stays intact in both cases.
-
-For the same reason, a sole node now waits for a new seed that it has drained. That seed may have rejoined since.
+The epochs keep the two histories apart, but a sole node's old disk served alone until another node reached it. [The growth rule](growth-from-one-node.md) closes that.
 
 ## Wrong guesses
 

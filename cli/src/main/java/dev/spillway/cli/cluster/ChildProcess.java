@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node or launcher that can be started again and again. Not thread-safe. */
@@ -20,7 +21,7 @@ final class ChildProcess {
   static final long MAX_LOG_BYTES = 64L << 20;
 
   private final String name;
-  private final ProcessBuilder builder;
+  private final Supplier<ProcessBuilder> builders;
   private final Path pidFile;
   private final Path logFile;
   private @Nullable Process process;
@@ -28,14 +29,11 @@ final class ChildProcess {
   private long startNanos;
 
   /** The process writes to {@code root/logs/NAME.log}, and its id is in {@code root/NAME/pid}. */
-  ChildProcess(Path root, String name, ProcessBuilder builder) {
+  ChildProcess(Path root, String name, Supplier<ProcessBuilder> builders) {
     this.name = name;
     pidFile = root.resolve(name).resolve("pid");
     logFile = root.resolve("logs").resolve(name + ".log");
-    this.builder =
-        builder
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+    this.builders = builders;
     startNanos = System.nanoTime();
   }
 
@@ -56,7 +54,7 @@ final class ChildProcess {
     }
     PrivateDirectories.createDirectory(Objects.requireNonNull(logFile.getParent()));
     logStartOffset = logFile.toFile().length();
-    process = builder.start();
+    process = builders.get().redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())).start();
     ClusterFiles.replaceFile(pidFile, process.pid() + "\n");
     return true;
   }

@@ -47,6 +47,7 @@ record ClusterLayout(
       List.of(
           Settings.CLUSTER_SEEDS,
           Settings.AUTO_INIT,
+          Settings.RESUME_ALONE,
           Settings.NODE_ID,
           Settings.DATA_DIRECTORY,
           Settings.NODE_ADDRESS,

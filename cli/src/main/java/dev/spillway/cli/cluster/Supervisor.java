@@ -66,7 +66,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
         new ChildProcess(
             layout.root(),
             "launcher",
-            layout.workerCpus().pin(createProcess("launcher", Map.of())));
+            () -> layout.workerCpus().pin(createProcess("launcher", Map.of())));
   }
 
   /** Returns only by throwing, if a process cannot start or a SQL file is invalid. */
@@ -150,16 +150,25 @@ final class Supervisor implements Provisioner, AutoCloseable {
   }
 
   private ChildProcess createNode(int nodeId) {
+    return new ChildProcess(
+        layout.root(), ClusterLayout.NODE_PREFIX + nodeId, () -> createNodeProcess(nodeId));
+  }
+
+  /** A node has its directory from before it joins until after it has left. */
+  private ProcessBuilder createNodeProcess(int nodeId) {
     Map<String, String> settings = layout.getNodeSettings(nodeId);
     if (canGrow()) {
       settings.put(Settings.AUTO_INIT.key(), "false");
+    }
+    boolean isAlone = ClusterFiles.findNodeIds(layout.root()).stream().allMatch(id -> id == nodeId);
+    if (canGrow() || !isAlone) {
+      settings.put(Settings.RESUME_ALONE.key(), Boolean.toString(isAlone));
     }
     ProcessBuilder builder = createProcess("node", settings);
     builder
         .environment()
         .merge(JAVA_OPTIONS_VARIABLE, layout.getNodeJavaOptions(), (user, own) -> own + " " + user);
-    return new ChildProcess(
-        layout.root(), ClusterLayout.NODE_PREFIX + nodeId, layout.getCpus(nodeId).pin(builder));
+    return layout.getCpus(nodeId).pin(builder);
   }
 
   private ProcessBuilder createProcess(String command, Map<String, String> settings) {
@@ -180,11 +189,40 @@ final class Supervisor implements Provisioner, AutoCloseable {
         nodes.remove(node.getKey());
         ClusterFiles.deleteDirectory(layout.getNodeDirectory(node.getKey()));
         output.println(node.getValue().getName() + " has left the cluster");
+        if (nodes.size() == 1) {
+          int lastId = nodes.firstKey();
+          Thread.startVirtualThread(() -> restartIfWaitingForPeer(lastId));
+        }
       } else {
         superviseChild(node.getValue());
       }
     }
     superviseChild(launcher);
+  }
+
+  /** The last node may have started just before the other left, and would wait for it forever. */
+  private void restartIfWaitingForPeer(int nodeId) {
+    try {
+      for (Optional<String> reason = client.findUnreadyReason(nodeId);
+          reason.isPresent() && isOnlyNode(nodeId);
+          reason = client.findUnreadyReason(nodeId)) {
+        if (reason.get().contains(Settings.RESUME_ALONE.key())) {
+          stopNode(nodeId);
+          return;
+        }
+        Thread.sleep(RESTART_DELAY);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private synchronized boolean isOnlyNode(int nodeId) {
+    return !isClosed && nodes.keySet().equals(Set.of(nodeId));
+  }
+
+  private synchronized void stopNode(int nodeId) {
+    Optional.ofNullable(nodes.get(nodeId)).ifPresent(ChildProcess::requestStop);
   }
 
   private void superviseChild(ChildProcess child) throws IOException {

@@ -19,7 +19,7 @@ class ChildProcessTest {
             + " /dev/zero; while [ -s logs/node.log ]; do sleep 0.05; done; echo later";
     ChildProcess child =
         new ChildProcess(
-            root, "node", new ProcessBuilder("sh", "-c", script).directory(root.toFile()));
+            root, "node", () -> new ProcessBuilder("sh", "-c", script).directory(root.toFile()));
     child.startIfDue(System.nanoTime());
     try {
       while (child.findExitCode().isEmpty()) {

@@ -30,6 +30,7 @@ public record LogConfig(
     long maxEagerCopyBytes,
     int segmentBytes,
     int snapshotInterval,
+    SoleNodePolicy soleNodePolicy,
     boolean isAutoInitEnabled,
     boolean isRecoveryForced) {
 
@@ -98,6 +99,7 @@ public record LogConfig(
         DEFAULT_MAX_EAGER_COPY_BYTES,
         DEFAULT_SEGMENT_BYTES,
         DEFAULT_SNAPSHOT_INTERVAL,
+        SoleNodePolicy.FOLLOW_SEEDS,
         /* isAutoInitEnabled= */ true,
         /* isRecoveryForced= */ false);
   }

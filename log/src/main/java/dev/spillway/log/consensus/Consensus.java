@@ -90,7 +90,7 @@ public final class Consensus implements PeerListener {
     random = new SplittableRandom(environment.random().nextLong());
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
     identities =
-        new IdentityManager(config, environment, random, network, clusterFile, this::reloadLog);
+        new IdentityManager(config, environment, random, network, clusterFile, this::isSoleVoter, this::reloadLog);
     comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
@@ -295,6 +295,10 @@ public final class Consensus implements PeerListener {
     }
   }
 
+  private boolean isSoleVoter() {
+    return state.findLog().filter(RaftImage::isSoleVoter).isPresent();
+  }
+
   private void forceRecovery(RaftImage firstLog) {
     startReplica(firstLog, LogPosition.EMPTY);
     if (!(state instanceof Running)) {
@@ -418,7 +422,8 @@ public final class Consensus implements PeerListener {
               network.getClusterId(),
               peers,
               elected,
-              exitedIncarnationByNodeId::containsValue);
+              exitedIncarnationByNodeId::containsValue,
+ identities::mayRegister);
       state = running.withLeader(leader);
       leader.start(earlyHeartbeats.takeHeartbeats(elected.getTerm()));
     }

@@ -6,7 +6,8 @@ import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.transport.Address;
-import java.nio.file.Files;
+import dev.spillway.log.config.SoleNodePolicy;
+import dev.spillway.server.config.migration.EarlierMemberRecord;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +54,8 @@ public record NodeConfig(
               + listeners.bindHost().getHostAddress()
               + " needs a user: set user.NAME.rights, and user.NAME.password or user.NAME.token");
     }
-    boolean isAutoInitEnabled = readAutoInit(configuration, process.seeds(), dataDirectory);
+    EarlierMemberRecord memberRecord = new EarlierMemberRecord(dataDirectory);
+    boolean isAutoInitEnabled = readAutoInit(configuration, process.seeds(), memberRecord);
     configuration.checkValid();
     return new NodeConfig(
         dataDirectory,
@@ -75,6 +77,7 @@ public record NodeConfig(
                 Settings.MAX_EAGER_COPY_BYTES, LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES),
             LogConfig.DEFAULT_SEGMENT_BYTES,
             LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
+            memberRecord.isDataDirectoryOutdated(nodeId) ? SoleNodePolicy.OUTDATED : readSoleNodePolicy(configuration),
             isAutoInitEnabled,
             isRecoveryForced),
         readRouter(configuration),
@@ -82,13 +85,26 @@ public record NodeConfig(
         Set.copyOf(configuration.getEntries().keySet()));
   }
 
+  private static SoleNodePolicy readSoleNodePolicy(Configuration configuration) {
+    return configuration
+        .find(Settings.RESUME_ALONE)
+        .map(isAllowed -> isAllowed ? SoleNodePolicy.RESUME_ALONE : SoleNodePolicy.WAIT_FOR_PEER)
+        .orElse(SoleNodePolicy.FOLLOW_SEEDS);
+  }
+
   private static boolean readAutoInit(
-      Configuration configuration, List<Address> seeds, Path dataDirectory) {
+      Configuration configuration, List<Address> seeds, EarlierMemberRecord memberRecord) {
     boolean isLoopback = seeds.stream().allMatch(seed -> ProcessConfig.isLoopback(seed.host()));
-    // Releases 0.4.0 to 0.6.0 kept this file for a node whose cluster had outgrown its seeds.
-    boolean hasGrown =
-        Files.exists(Path.of(dataDirectory.toAbsolutePath().normalize() + ".members", "cluster"));
-    boolean isEnabled = configuration.get(Settings.AUTO_INIT, isLoopback && !hasGrown);
+    // With an empty disk, such a seed would create a second cluster beside the nodes it admitted.
+    boolean isGrowingSeed = seeds.size() == 1 && configuration.isSet(Settings.RESUME_ALONE);
+    boolean isEnabled =
+        configuration.get(
+            Settings.AUTO_INIT, isLoopback && !isGrowingSeed && !memberRecord.isPresent());
+    if (isEnabled && isGrowingSeed) {
+      configuration.addProblem(
+          "%s cannot be true for a single seed that sets %s; create the cluster with spillway init"
+              .formatted(Settings.AUTO_INIT.key(), Settings.RESUME_ALONE.key()));
+    }
     if (isEnabled && !isLoopback) {
       configuration.addProblem(
           Settings.AUTO_INIT.key()

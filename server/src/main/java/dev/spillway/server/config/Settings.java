@@ -24,6 +24,7 @@ public final class Settings {
   public static final Setting<List<Address>> CLUSTER_SEEDS =
       define("cluster.seeds", createListParser(ValueParsers::parseAddress));
   public static final Setting<Boolean> AUTO_INIT = defineSwitch("cluster.auto-init");
+  public static final Setting<Boolean> RESUME_ALONE = defineSwitch("node.resume-alone");
   public static final Setting<Path> CLUSTER_SECRET_FILE = defineFile("cluster.secret-file");
   public static final Setting<Integer> KEY_GROUPS =
       define("cluster.key-groups", createIntegerParser(1, 1024));

@@ -8,6 +8,8 @@ import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.ClusterSecret;
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.SoleNodePolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,6 +40,16 @@ class NodeConfigTest {
     assertThat(config.log().addresses().kafka()).isEqualTo(new Address("127.0.0.1", 9092));
     assertThat(config.log().seeds()).containsOnlyKeys(0);
     assertThat(config.security().getAnonymousUser().orElseThrow().rights()).hasSize(4);
+  }
+
+  @Test
+  void singleSeedThatMayGrowNeedsInit() throws IOException {
+    LogConfig config = read("node.resume-alone=false").log();
+
+    assertThat(config.soleNodePolicy()).isEqualTo(SoleNodePolicy.WAIT_FOR_PEER);
+    assertThat(config.isAutoInitEnabled()).isFalse();
+    assertThatThrownBy(() -> read("node.resume-alone=true\ncluster.auto-init=true"))
+        .hasMessageContaining("spillway init");
   }
 
   @Test

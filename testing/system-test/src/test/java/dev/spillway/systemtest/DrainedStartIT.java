@@ -12,7 +12,7 @@ class DrainedStartIT {
   @Test
   void nodeThatIsDrainedWhileItStartsExits(@TempDir Path directory) throws Exception {
     try (ManualCluster cluster = new ManualCluster(directory, 1)) {
-      cluster.setSetting("cluster.auto-init", false);
+      cluster.setSetting("node.resume-alone", false);
       cluster.startNode(0);
       CommandProcess.run(directory, "init", "--url=" + cluster.getHttpUri(0));
       cluster.awaitReady(0);

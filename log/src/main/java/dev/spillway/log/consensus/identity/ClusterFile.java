@@ -26,12 +26,13 @@ public final class ClusterFile {
 
   /** The fields of one record. The one with the highest sequence holds. */
   private static final class Content {
+    int version = FORMAT_VERSION;
     long sequence;
     ClusterIdentity identity = ClusterIdentity.NONE;
     MemberAddresses members = new MemberAddresses(0, Map.of());
     long removedGeneration = -1;
     boolean isRecoveryOptionUsed;
-    List<Address> seeds = List.of();
+    List<Address> formerSeeds = List.of();
 
     /** {@code previousSeeds} are those of the previous record. */
     static Content decode(DiskRecord record, List<Address> previousSeeds) {
@@ -39,26 +40,26 @@ public final class ClusterFile {
       WireReader reader = new WireReader(record.getContent());
       content.members = MemberAddresses.readFrom(reader);
       content.removedGeneration = reader.readSignedVarLong();
-      int version =
+      content.version =
           reader.remaining() == 0 ? 1 : reader.readVersion("cluster file", 2, FORMAT_VERSION);
-      if (version == FORMAT_VERSION) {
+      if (content.version == FORMAT_VERSION) {
         content.sequence = reader.readVarLong();
         content.identity = ClusterIdentity.readFrom(reader);
         content.isRecoveryOptionUsed = reader.readBoolean();
-        content.seeds = reader.readList(Address::readFrom);
+        content.formerSeeds = reader.readList(Address::readFrom);
         return content;
       }
       EarlierClusterRecord earlier =
-          version == 1
+          content.version == 1
               ? EarlierClusterRecord.forVersion1(record.getKey())
-              : EarlierClusterRecord.readFrom(reader, version);
+              : EarlierClusterRecord.readFrom(reader, content.version);
       content.sequence = earlier.sequence();
       content.identity = new ClusterIdentity(earlier.clusterId(), earlier.predecessorIds());
       content.isRecoveryOptionUsed = earlier.isRecoveryOptionUsed();
       // Without stored seeds, each address that has been a member's counts as one.
       Stream<Address> known =
           Stream.concat(previousSeeds.stream(), content.members.addresses().values().stream());
-      content.seeds = earlier.seeds().orElseGet(() -> known.distinct().toList());
+      content.formerSeeds = earlier.seeds().orElseGet(() -> known.distinct().toList());
       return content;
     }
 
@@ -67,7 +68,7 @@ public final class ClusterFile {
       members.writeTo(writer);
       writer.writeSignedVarLong(removedGeneration).writeByte(FORMAT_VERSION);
       identity.writeTo(writer.writeVarLong(sequence));
-      writer.writeBoolean(isRecoveryOptionUsed).writeList(seeds, Address::writeTo);
+      writer.writeBoolean(isRecoveryOptionUsed).writeList(formerSeeds, Address::writeTo);
       return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
     }
   }
@@ -93,7 +94,7 @@ public final class ClusterFile {
   private void loadFile(String name) throws IOException {
     try (DiskFile file = disk.open(name)) {
       for (DiskRecord record : DiskRecord.readAll(file)) {
-        Content loaded = Content.decode(record, content.seeds);
+        Content loaded = Content.decode(record, content.formerSeeds);
         if (loaded.sequence >= content.sequence) {
           content = loaded;
         }
@@ -115,9 +116,14 @@ public final class ClusterFile {
     return hasJoined() ? content.members : new MemberAddresses(0, seeds);
   }
 
-  /** Returns whether {@code address} was a seed when the node last took part in its cluster. */
-  boolean wasSeed(Address address) {
-    return content.seeds.contains(address);
+  /** Returns whether {@code address} was a seed at any call of {@link #recordFormerSeeds}. */
+  boolean isFormerSeed(Address address) {
+    return content.formerSeeds.contains(address);
+  }
+
+  /** Returns whether the latest record was written in an earlier format. */
+  public boolean hasEarlierFormat() {
+    return content.version < FORMAT_VERSION;
   }
 
   /** Returns whether the node has had a leader since {@code --force-recovery} was added. */
@@ -139,7 +145,6 @@ public final class ClusterFile {
         next -> {
           next.identity = identity;
           next.members = members;
-          next.seeds = List.copyOf(seeds.values());
         });
   }
 
@@ -148,6 +153,14 @@ public final class ClusterFile {
         && !current.addresses().equals(content.members.addresses())) {
       update(next -> next.members = current);
     }
+  }
+
+  /** Notes that the current seeds no longer indicate other members. See {@link GrowthGuard}. */
+  void recordFormerSeeds() throws IOException {
+    update(
+        next ->
+            next.formerSeeds =
+                Stream.concat(next.formerSeeds.stream(), seeds.values().stream()).distinct().toList());
   }
 
   void recordRecoveryOption(boolean isUsed) throws IOException {
@@ -160,7 +173,7 @@ public final class ClusterFile {
 
   /** Writes a record unless the files already say the same. */
   private void update(Consumer<Content> change) throws IOException {
-    Content next = Content.decode(content.encode(), content.seeds);
+    Content next = Content.decode(content.encode(), content.formerSeeds);
     change.accept(next);
     if (!next.encode().equals(content.encode())) {
       appendRecord(next);

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
   private final Runnable onLogDeleted;
   private final ClusterDiscovery discovery;
   private final ClusterInitializer initializer;
+  private final GrowthGuard growth;
   private final ForcedRecovery recovery;
 
   /** The cluster that the disk belonged to at the start. */
@@ -65,6 +67,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
       RandomGenerator random,
       ClusterNetwork network,
       ClusterFile file,
+      BooleanSupplier isSoleVoter,
       Runnable onLogDeleted) {
     this.config = config;
     this.environment = environment;
@@ -75,6 +78,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     peers = network.getPeers();
     discovery = new ClusterDiscovery(config, network, peers, this);
     initializer = new ClusterInitializer(config, file, discovery);
+    growth = new GrowthGuard(config, file, discovery, isSoleVoter);
     recovery = new ForcedRecovery(config, environment.consensusDisk(), file);
   }
 
@@ -153,17 +157,13 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
                 ? contact.hasLeader() || !repliedIds.contains(contact.nodeId())
                 : isDisplacedBy(contact) || (isCreation && isForeign(contact));
     return discovery.getListeningMillis() >= DISCOVERY_DELAY_MILLIS
-        && (isCreation ? initializer.isCreationAllowed() : !isWaitingForNewSeeds())
+        && (isCreation ? initializer.isCreationAllowed() : growth.findWaitReason().isEmpty())
         && !hasContact(isObstacle);
   }
 
-  /** Seeds that were added since this disk was last used show that its cluster may have grown. */
-  private boolean isWaitingForNewSeeds() {
-    return isAlone()
-        && config.seeds().size() > (discovery.isSeed() ? 1 : 0)
-        && config.seeds().values().stream()
-            .anyMatch(seed -> !seed.equals(config.addresses().internal()) && !file.wasSeed(seed))
-        && !hasContact(Contact::isSeed);
+  /** Returns whether this node, as the leader, may register the node with {@code nodeId}. */
+  public boolean mayRegister(int nodeId) {
+    return !growth.isClosed() || peers.getMembership().findByNodeId(nodeId).isPresent() || nodeId == config.nodeId();
   }
 
   /**
@@ -224,7 +224,11 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     peers.setMembership(membership);
     try {
       storeIdentity();
-      file.recordMembers(MemberAddresses.of(membership));
+      MemberAddresses members = MemberAddresses.of(membership);
+      if (isLeftAlone(members)) {
+        file.recordFormerSeeds();
+      }
+      file.recordMembers(members);
       file.recordRecoveryOption(config.isRecoveryForced());
     } finally {
       network.setMembers(
@@ -233,22 +237,23 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     }
   }
 
+  /** Returns whether the other members have left. A founder is alone before they register. */
+  private boolean isLeftAlone(MemberAddresses members) {
+    MemberAddresses previous = file.getMemberAddresses();
+    return members.epoch() > previous.epoch()
+        && !members.hasOtherThan(config.nodeId())
+        && (file.hasJoined() ? previous.hasOtherThan(config.nodeId()) : !config.hasFounderId());
+  }
+
   @Override
   public Announcement createAnnouncement(
       Announcement.Kind kind, Address receiver, boolean isIdTaken) {
     ClusterIdentity identity = network.getIdentity();
     boolean isCertain = !identity.isNone() && (network.isBound() || !stored.isNone());
-    // With an empty disk, such a seed would create a second cluster beside the nodes that it
-    // admits.
-    boolean isStandalone =
-        config.isAutoInitEnabled()
-            && config.seeds().size() == 1
-            && config.hasFounderId()
-            && isAlone();
     return new Announcement(
         kind,
         identity,
-        isCertain && !isStandalone,
+        isCertain && !growth.isClosed(),
         file.hasJoined(),
         peers.hasLeader(),
         initializer.isRequested(),
@@ -335,6 +340,14 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     return contact.hasLeader() && network.getIdentity().isSuccessorOf(contact.getIdentity());
   }
 
+  /** Returns whether {@code contact} is a sole node that this one cannot join. */
+  private boolean isRefusedBy(Contact contact) {
+    return contact.hasLeader()
+        && !contact.announcement().isJoinable()
+        && (network.getIdentity().isNone() || !isForeign(contact))
+        && !contact.announcement().isReceiverMember();
+  }
+
   private boolean isDisplacedBy(Contact contact) {
     boolean isAddressClaimed =
         isAlone()
@@ -347,7 +360,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
   private Optional<String> findConflict() {
     Optional<String> contactConflict =
         discovery.getContacts().stream()
-            .filter(contact -> isForeign(contact) || knowsLaterMembers(contact))
+            .filter(contact -> isForeign(contact) || knowsLaterMembers(contact) || isRefusedBy(contact))
             .max(Comparator.comparing(this::isDisplacedBy).thenComparing(this::isSuccessor))
             .map(this::describeConflict);
     if (contactConflict.isPresent() || network.isBound()) {
@@ -363,10 +376,9 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     if (isIdTaken()) {
       return Optional.of(describeTakenId());
     }
-    if (isWaitingForNewSeeds()) {
-      return Optional.of(
-          "node.data-dir knows no other node and may be outdated; start another of the new cluster.seeds %s, or remove them"
-              .formatted(config.seeds().values()));
+    Optional<String> waitReason = growth.findWaitReason();
+    if (waitReason.isPresent()) {
+      return waitReason;
     }
     return recovery.isRequested() && recovery.getPosition().isEmpty()
         ? Optional.of(
@@ -393,9 +405,9 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
       return "%s belongs to %s, a forced recovery of this node's %s; to join it and give up the commits that it lacks, restart this node with --force-recovery"
           .formatted(contact, contact.getIdentity(), own);
     }
-    if (own.isNone() && contact.hasLeader() && !contact.announcement().isJoinable()) {
-      return "%s is the only seed of %s and on loopback, so it admits no other node; restart it with cluster.auto-init=false"
-          .formatted(contact, contact.getIdentity());
+    if (isRefusedBy(contact)) {
+      return "%s is the only node of %s and admits no other; restart it with %s added to its cluster.seeds or, if that is already among them, with node.resume-alone=false"
+          .formatted(contact, contact.getIdentity(), config.addresses().internal());
     }
     return "%s belongs to %s, but this node belongs to %s; check node.data-dir and cluster.seeds of both, and restart the wrong one"
         .formatted(contact, contact.getIdentity(), own);

@@ -52,6 +52,7 @@ public final class SequencerLeader {
   private final EntryAppender appender;
   private final EntryFeed feed;
   private final IntPredicate hasExited;
+  private final IntPredicate mayRegister;
   private final Map<String, Long> nextCommandMillis = new HashMap<>();
   private long lastTickMillis;
   private int knownEpoch;
@@ -59,6 +60,7 @@ public final class SequencerLeader {
 
   /**
    * @param hasExited whether the process of an incarnation is known to have exited
+   * @param mayRegister whether the node with an id may be a member
    */
   public SequencerLeader(
       LogConfig config,
@@ -66,7 +68,9 @@ public final class SequencerLeader {
       long clusterId,
       PeerDirectory peers,
       RaftReplica replica,
-      IntPredicate hasExited) {
+      IntPredicate hasExited,
+      IntPredicate mayRegister) {
+    this.mayRegister = mayRegister;
     this.hasExited = hasExited;
     this.config = config;
     this.environment = environment;
@@ -158,7 +162,7 @@ public final class SequencerLeader {
   /** A request that predates the last change of membership could bring back a removed node. */
   private void register(NodeSession session, Heartbeat heartbeat, Registration request) {
     int nodeId = session.getNodeId();
-    if (heartbeat.entryCount() >= epochEntryCount) {
+    if (heartbeat.entryCount() >= epochEntryCount && mayRegister.test(nodeId)) {
       session.confirmIncarnation(0);
       issue(
           "register " + nodeId,

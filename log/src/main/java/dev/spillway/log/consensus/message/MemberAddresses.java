@@ -29,6 +29,10 @@ public record MemberAddresses(int epoch, Map<Integer, Address> addresses) {
     return addresses.size() == 1 && addresses.containsKey(nodeId);
   }
 
+  public boolean hasOtherThan(int nodeId) {
+    return addresses.keySet().stream().anyMatch(memberId -> memberId != nodeId);
+  }
+
   public static MemberAddresses readFrom(WireReader reader) {
     return new MemberAddresses(reader.readVarInt(), readAddresses(reader));
   }

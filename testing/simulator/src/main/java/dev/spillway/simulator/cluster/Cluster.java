@@ -3,6 +3,7 @@ package dev.spillway.simulator.cluster;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.NodeAddresses;
@@ -161,6 +162,8 @@ public final class Cluster {
         scenario.seed() % 2 == 0 ? LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES : 0,
         scenario.segmentBytes(),
         scenario.snapshotInterval(),
+        // A cluster of one node may grow here, and then never gets a disk from before that.
+        seeds.size() == 1 ? SoleNodePolicy.RESUME_ALONE : SoleNodePolicy.FOLLOW_SEEDS,
         /* isAutoInitEnabled= */ false,
         /* isRecoveryForced= */ false);
   }

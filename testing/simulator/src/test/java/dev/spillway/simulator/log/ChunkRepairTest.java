@@ -115,6 +115,7 @@ class ChunkRepairTest {
   void addedNodesAreReadyOnlyWhenTheyHoldTheirReplicas() {
     LogCluster cluster = new LogCluster(1, 1, RESERVED_BYTES);
     cluster.append(100);
+    cluster.allowGrowth();
     for (int nodeId : List.of(1, 2)) {
       // A lack of space makes the copying slower than the joining, as gigabytes of results do.
       SimulatedDisk disk = new SimulatedDisk(cluster.random.split());

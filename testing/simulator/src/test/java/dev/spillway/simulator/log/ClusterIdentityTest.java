@@ -3,6 +3,7 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.state.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -214,6 +215,7 @@ class ClusterIdentityTest {
   @Test
   void soleNodeWaitsForANewSeedThatItHasDrainedBecauseThatMayHaveRejoined() {
     LogCluster cluster = new LogCluster(1, 22);
+    cluster.allowGrowth();
     cluster.start(1);
     cluster.waitUntilReady();
     drainSecondNode(cluster);
@@ -260,6 +262,8 @@ class ClusterIdentityTest {
   @Test
   void emptyNodeJoinsAfterItHasOnlyHeardADrainingNode() {
     LogCluster cluster = new LogCluster(2, 26);
+    cluster.soleNodePolicy = SoleNodePolicy.RESUME_ALONE;
+    restartAll(cluster);
     // Node 1 stays in the cluster for its input, which no dataflow consumes here.
     cluster.append(4);
     assertThat(cluster.await(cluster.logs.get(0).submit(new Command.Drain(1)))).isTrue();
@@ -283,6 +287,7 @@ class ClusterIdentityTest {
   @ValueSource(ints = {0, 1, 2, 3})
   void nodeThatJoinsWhileTheDrainingSeedLeadsDoesNotSplitTheCluster(int seed) {
     LogCluster cluster = new LogCluster(1, seed);
+    cluster.allowGrowth();
     // Node 0 stays in the cluster for its input, which no dataflow consumes here.
     cluster.append(4);
     cluster.start(1);
@@ -309,6 +314,7 @@ class ClusterIdentityTest {
   void addedNodeIsReadyOnlyOnceItVotes() {
     for (int seed = 0; seed < 20; seed++) {
       LogCluster cluster = new LogCluster(1, seed);
+    cluster.allowGrowth();
 
       cluster.start(1);
       cluster.waitUntilReady();
@@ -627,6 +633,7 @@ class ClusterIdentityTest {
   }
 
   static void addNodes(LogCluster cluster, int... nodeIds) {
+    cluster.allowGrowth();
     IntStream.of(nodeIds).forEach(cluster::start);
     cluster.waitUntilReady();
     cluster.append(10);

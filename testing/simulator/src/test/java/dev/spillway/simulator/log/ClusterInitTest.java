@@ -90,6 +90,7 @@ class ClusterInitTest {
   @Test
   void lastNodeThatIsNoSeedAdmitsAnotherOnLoopback() {
     cluster.create(1);
+    cluster.allowGrowth();
     cluster.isAutoInitEnabled = true;
     cluster.start(1);
     cluster.waitUntilReady();
@@ -104,7 +105,7 @@ class ClusterInitTest {
   }
 
   @Test
-  void onlySeedOnLoopbackAdmitsANodeOnlyWithoutAutoInit() {
+  void onlySeedOnLoopbackAdmitsANodeOnlyWithASecondSeed() {
     cluster.isAutoInitEnabled = true;
     cluster.create(1);
     cluster.append(5);
@@ -112,9 +113,9 @@ class ClusterInitTest {
     cluster.start(1);
     cluster.runForMillis(10_000);
 
-    assertThat(cluster.logs.get(1).getUnreadyReason().orElse("")).contains("cluster.auto-init");
+    assertThat(cluster.logs.get(1).getUnreadyReason().orElse("")).contains("cluster.seeds");
     assertThat(cluster.logs.get(0).getState().getMembership().getMembers()).hasSize(1);
-    cluster.isAutoInitEnabled = false;
+    cluster.seeds.put(1, cluster.getAddress(1));
     restartAll(cluster);
     cluster.assertNothingLost();
   }

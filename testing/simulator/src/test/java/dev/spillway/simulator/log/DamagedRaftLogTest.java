@@ -87,6 +87,7 @@ class DamagedRaftLogTest {
     cluster.cutAllPower();
     cluster.start(0);
     cluster.waitUntilReady();
+    cluster.allowGrowth();
     cluster.start(1);
     cluster.waitUntilReady();
     assertThat(cluster.logs.get(1).getState().getEventCount()).isEqualTo(eventCount);

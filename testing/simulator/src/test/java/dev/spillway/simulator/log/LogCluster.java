@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.identity.ClusterFounder;
 import dev.spillway.log.consensus.store.StoredLog;
@@ -67,6 +68,7 @@ final class LogCluster {
   final Map<Integer, Integer> hostIds = new TreeMap<>();
 
   UnaryOperator<Disk> raftDiskDecorator = UnaryOperator.identity();
+  SoleNodePolicy soleNodePolicy = SoleNodePolicy.FOLLOW_SEEDS;
   boolean isAutoInitEnabled;
   private final long reservedDiskBytes;
   private final Map<Integer, Long> skewMillisByNodeId;
@@ -141,6 +143,7 @@ final class LogCluster {
                 LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES,
                 4_096,
                 64,
+                soleNodePolicy,
                 isAutoInitEnabled,
                 isRecoveryForced),
             new LogEnvironment(
@@ -164,6 +167,21 @@ final class LogCluster {
       log.start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Restarts a sole node so that it admits others, and leaves the seeds unchanged. Later starts are
+   * then those of a cluster that has grown under an earlier release, with the least protection.
+   */
+  void allowGrowth() {
+    if (logs.size() == 1) {
+      int nodeId = getAnyLog().getNodeId();
+      kill(nodeId);
+      soleNodePolicy = SoleNodePolicy.RESUME_ALONE;
+      start(nodeId);
+      soleNodePolicy = SoleNodePolicy.FOLLOW_SEEDS;
+      waitUntilReady();
     }
   }
 

@@ -47,6 +47,7 @@ class OperatorFaultTest {
     cluster = new LogCluster(seedCount, seed);
     nodeCount = cluster.random.nextInt(3, 6);
     backups.put(0, cluster.disks.get(0).copyDurableContent());
+    cluster.allowGrowth();
     IntStream.range(seedCount, nodeCount).forEach(this::startNode);
     StringBuilder history = new StringBuilder("seed %d, %d nodes".formatted(seed, nodeCount));
     try {
