@@ -34,9 +34,13 @@ class ClusterGrowthTest {
     }
     cluster.start(0);
     cluster.start(2);
+    cluster.waitUntil(() -> cluster.logs.get(0).getLeaderId() == 0);
+    cluster.cutPower(2);
     cluster.waitUntil(cluster.logs.get(0)::isServing);
-    // This disk has run with the new configuration, and still lists no other member.
+    // This disk has served with the new configuration, and still lists no other member.
+    assertThat(cluster.logs.get(0).getState().getMembership().getMembers()).hasSize(1);
     oldDisks.add(cluster.disks.get(0).copyDurableContent());
+    cluster.start(2);
     cluster.start(3);
 
     for (SimulatedDisk oldDisk : oldDisks) {
