@@ -9,6 +9,7 @@ import dev.spillway.server.api.BackupService;
 import dev.spillway.server.node.DataDirectory;
 import dev.spillway.transport.DurableFiles;
 import dev.spillway.transport.FileDisk;
+import dev.spillway.transport.ReadOnlyDisk;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,6 +8,7 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.server.node.Node;
 import dev.spillway.transport.Disk;
+import dev.spillway.transport.ReadOnlyDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -11,6 +11,7 @@ import dev.spillway.server.node.Node;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.FileDisk;
+import dev.spillway.transport.ReadOnlyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -121,6 +121,11 @@ public final class ClusterFile {
     return content.formerSeeds.contains(address);
   }
 
+  /** Returns whether the members, or the seeds if there are none, include another node. */
+  public boolean hasOtherMember(int nodeId) {
+    return getMemberAddresses().hasOtherThan(nodeId);
+  }
+
   /** Returns whether the latest record was written in an earlier format. */
   public boolean hasEarlierFormat() {
     return content.version < FORMAT_VERSION;

@@ -34,7 +34,7 @@ final class GrowthGuard {
   /** Returns whether this node is the sole member, and must stay so. */
   boolean isClosed() {
     return file.hasJoined()
-        && !file.getMemberAddresses().hasOtherThan(config.nodeId())
+        && !file.hasOtherMember(config.nodeId())
         && isSoleVoter.getAsBoolean()
         && switch (config.soleNodePolicy()) {
           case FOLLOW_SEEDS -> !hasNewSeed();
@@ -45,7 +45,7 @@ final class GrowthGuard {
 
   /** Returns why this node must not resume while no other node of its cluster answers. */
   Optional<String> findWaitReason() {
-    if (file.getMemberAddresses().hasOtherThan(config.nodeId())) {
+    if (file.hasOtherMember(config.nodeId())) {
       return Optional.empty();
     }
     Optional<String> advice =

@@ -1,10 +1,9 @@
 package dev.spillway.server.config.migration;
 
 import dev.spillway.log.consensus.identity.ClusterFile;
-import dev.spillway.transport.FileDisk;
+import dev.spillway.transport.ReadOnlyDisk;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 
@@ -38,25 +37,22 @@ public final class EarlierMemberRecord {
     try {
       original = loadFile(dataDirectory.resolve("raft"));
     } catch (IOException e) {
-      // The directory is empty, or the node reports the failure when it reads the same file.
+      // The node reports the failure when it reads the same file.
       return false;
     }
-    if (!original.hasEarlierFormat() || original.getMemberAddresses().hasOtherThan(nodeId)) {
+    if (!original.hasEarlierFormat() || original.hasOtherMember(nodeId)) {
       return false;
     }
     try {
       ClusterFile copy = loadFile(recordDirectory);
-      return !copy.hasJoined() || copy.getMemberAddresses().hasOtherThan(nodeId);
+      return !copy.hasJoined() || copy.hasOtherMember(nodeId);
     } catch (IOException e) {
       return true;
     }
   }
 
   private static ClusterFile loadFile(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      throw new NoSuchFileException(directory.toString());
-    }
-    ClusterFile file = new ClusterFile(new FileDisk(directory), Map.of());
+    ClusterFile file = new ClusterFile(new ReadOnlyDisk(directory), Map.of());
     file.load();
     return file;
   }

@@ -1,8 +1,5 @@
-package dev.spillway.server.backup;
+package dev.spillway.transport;
 
-import dev.spillway.transport.Disk;
-import dev.spillway.transport.DiskFile;
-import dev.spillway.transport.FileDisk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
@@ -11,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A directory that a restore reads. It may be on a read-only file system, or not exist. */
-record ReadOnlyDisk(Path directory) implements Disk {
+/** A directory that is only read. It may be on a read-only file system, or not exist. */
+public record ReadOnlyDisk(Path directory) implements Disk {
   @Override
   public List<String> listFiles() throws IOException {
     if (Files.notExists(directory)) {
