@@ -54,7 +54,12 @@ final class ChildProcess {
     }
     PrivateDirectories.createDirectory(Objects.requireNonNull(logFile.getParent()));
     logStartOffset = logFile.toFile().length();
-    process = builders.get().redirectErrorStream(true).redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())).start();
+    process =
+        builders
+            .get()
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
     ClusterFiles.replaceFile(pidFile, process.pid() + "\n");
     return true;
   }

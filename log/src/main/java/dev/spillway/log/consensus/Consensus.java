@@ -90,7 +90,8 @@ public final class Consensus implements PeerListener {
     random = new SplittableRandom(environment.random().nextLong());
     clusterFile = new ClusterFile(environment.consensusDisk(), config.seeds());
     identities =
-        new IdentityManager(config, environment, random, network, clusterFile, this::isSoleVoter, this::reloadLog);
+        new IdentityManager(
+            config, environment, random, network, clusterFile, this::isSoleVoter, this::reloadLog);
     comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
@@ -423,7 +424,7 @@ public final class Consensus implements PeerListener {
               peers,
               elected,
               exitedIncarnationByNodeId::containsValue,
- identities::mayRegister);
+              identities::mayRegister);
       state = running.withLeader(leader);
       leader.start(earlyHeartbeats.takeHeartbeats(elected.getTerm()));
     }

@@ -3,11 +3,11 @@ package dev.spillway.server.config;
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.server.api.ClientSecurity;
-import dev.spillway.transport.Address;
-import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.server.config.migration.EarlierMemberRecord;
+import dev.spillway.transport.Address;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +77,9 @@ public record NodeConfig(
                 Settings.MAX_EAGER_COPY_BYTES, LogConfig.DEFAULT_MAX_EAGER_COPY_BYTES),
             LogConfig.DEFAULT_SEGMENT_BYTES,
             LogConfig.DEFAULT_SNAPSHOT_INTERVAL,
-            memberRecord.isDataDirectoryOutdated(nodeId) ? SoleNodePolicy.OUTDATED : readSoleNodePolicy(configuration),
+            memberRecord.isDataDirectoryOutdated(nodeId)
+                ? SoleNodePolicy.OUTDATED
+                : readSoleNodePolicy(configuration),
             isAutoInitEnabled,
             isRecoveryForced),
         readRouter(configuration),

@@ -3,13 +3,13 @@ package dev.spillway.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.log.config.LogConfig;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.ClusterSecret;
-import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.config.SoleNodePolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.spillway.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.spillway.cli.cluster.PortPlan;
 import java.nio.file.Files;
@@ -43,7 +44,10 @@ class ClusterStartIT {
     CommandProcess.Result result = startCluster("--nodes=1", "--sql=" + file);
 
     assertThat(result.exitCode()).isEqualTo(2);
-    assertThat(result.output()).startsWith("error: ").contains("broken.sql, line 3");
+    assertThat(result.output().lines().dropWhile(line -> line.startsWith("waiting for")))
+        .first(STRING)
+        .startsWith("error: ")
+        .contains("broken.sql, line 3");
     assertThat(directory.resolve("data/node-0/pid")).doesNotExist();
   }
 

@@ -52,7 +52,10 @@ class InitIT {
       Path oldDirectory = directory.resolve("old");
       try (Stream<Path> paths = Files.walk(cluster.getDataDirectory(0))) {
         for (Path path : paths.toList()) {
-          Files.copy(path, oldDirectory.resolve(cluster.getDataDirectory(0).relativize(path)), COPY_ATTRIBUTES);
+          Files.copy(
+              path,
+              oldDirectory.resolve(cluster.getDataDirectory(0).relativize(path)),
+              COPY_ATTRIBUTES);
         }
       }
       cluster.setSetting("node.resume-alone", false);

@@ -165,7 +165,9 @@ public final class ClusterFile {
     update(
         next ->
             next.formerSeeds =
-                Stream.concat(next.formerSeeds.stream(), seeds.values().stream()).distinct().toList());
+                Stream.concat(next.formerSeeds.stream(), seeds.values().stream())
+                    .distinct()
+                    .toList());
   }
 
   void recordRecoveryOption(boolean isUsed) throws IOException {

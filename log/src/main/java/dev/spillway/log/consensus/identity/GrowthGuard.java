@@ -54,7 +54,10 @@ final class GrowthGuard {
               Optional.of(
                       "start another of the new cluster.seeds %s, or remove them if the cluster has no other node"
                           .formatted(config.seeds().values()))
-                  .filter(_ -> hasNewSeed() && discovery.getContacts().stream().noneMatch(Contact::isSeed));
+                  .filter(
+                      _ ->
+                          hasNewSeed()
+                              && discovery.getContacts().stream().noneMatch(Contact::isSeed));
           case WAIT_FOR_PEER ->
               Optional.of(
                   "start another node, or remove node.resume-alone=false if the cluster has none");
@@ -70,6 +73,7 @@ final class GrowthGuard {
   private boolean hasNewSeed() {
     return config.seeds().size() > (discovery.isSeed() ? 1 : 0)
         && config.seeds().values().stream()
-            .anyMatch(seed -> !seed.equals(config.addresses().internal()) && !file.isFormerSeed(seed));
+            .anyMatch(
+                seed -> !seed.equals(config.addresses().internal()) && !file.isFormerSeed(seed));
   }
 }

@@ -163,7 +163,9 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
 
   /** Returns whether this node, as the leader, may register the node with {@code nodeId}. */
   public boolean mayRegister(int nodeId) {
-    return !growth.isClosed() || peers.getMembership().findByNodeId(nodeId).isPresent() || nodeId == config.nodeId();
+    return !growth.isClosed()
+        || peers.getMembership().findByNodeId(nodeId).isPresent()
+        || nodeId == config.nodeId();
   }
 
   /**
@@ -360,7 +362,8 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
   private Optional<String> findConflict() {
     Optional<String> contactConflict =
         discovery.getContacts().stream()
-            .filter(contact -> isForeign(contact) || knowsLaterMembers(contact) || isRefusedBy(contact))
+            .filter(
+                contact -> isForeign(contact) || knowsLaterMembers(contact) || isRefusedBy(contact))
             .max(Comparator.comparing(this::isDisplacedBy).thenComparing(this::isSuccessor))
             .map(this::describeConflict);
     if (contactConflict.isPresent() || network.isBound()) {

@@ -50,7 +50,8 @@ class EarlierMemberRecordTest {
   @Test
   void recordDoesNotApplyToTheCurrentFormat() throws IOException {
     writeEarlierFile("data.members", GROWN);
-    ClusterFounder.prepareDisk(new FileDisk(root.resolve("data/raft")), 0, 1, SOLE, Optional.empty());
+    ClusterFounder.prepareDisk(
+        new FileDisk(root.resolve("data/raft")), 0, 1, SOLE, Optional.empty());
 
     assertThat(isOutdated()).isFalse();
   }
@@ -60,7 +61,8 @@ class EarlierMemberRecordTest {
   }
 
   /** Appends a record of version 1. */
-  private void writeEarlierFile(String directory, Map<Integer, Address> members) throws IOException {
+  private void writeEarlierFile(String directory, Map<Integer, Address> members)
+      throws IOException {
     WireWriter writer = new WireWriter();
     new MemberAddresses(members.size(), members).writeTo(writer);
     DiskRecord record = DiskRecord.create(1, List.of(writer.writeSignedVarLong(-1).toBuffer()));

@@ -314,7 +314,7 @@ class ClusterIdentityTest {
   void addedNodeIsReadyOnlyOnceItVotes() {
     for (int seed = 0; seed < 20; seed++) {
       LogCluster cluster = new LogCluster(1, seed);
-    cluster.allowGrowth();
+      cluster.allowGrowth();
 
       cluster.start(1);
       cluster.waitUntilReady();

@@ -3,8 +3,8 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.config.SoleNodePolicy;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.ProposalId;
@@ -234,7 +234,8 @@ class ResultSegmentTest {
                 0,
                 SEGMENT_BYTES,
                 64,
-                SoleNodePolicy.FOLLOW_SEEDS, /* isAutoInitEnabled= */ true,
+                SoleNodePolicy.FOLLOW_SEEDS,
+                /* isAutoInitEnabled= */ true,
                 /* isRecoveryForced= */ false),
             new LogEnvironment(
                 new SimulatedClock(time, 0),
