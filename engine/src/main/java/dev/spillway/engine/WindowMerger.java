@@ -18,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,7 @@ public final class WindowMerger {
   private long deadLetterDigest;
   private long omittedGroupCount;
   private boolean hasCandidates;
+  private List<? extends Executor> helperThreads = List.of();
 
   /** {@code view} is empty for dead letters. */
   public WindowMerger(int outputId, Optional<ViewDefinition> view) {
@@ -232,6 +234,11 @@ public final class WindowMerger {
     omittedGroupCount += candidates.omittedGroupCount();
   }
 
+  /** Lets {@code threads} share the encoding of a result with many rows, if they are idle. */
+  public void setHelperThreads(List<? extends Executor> threads) {
+    helperThreads = threads;
+  }
+
   /** Ends the merge. The rows are the same however the records were split and merged. */
   public ResultEncoder finish(long windowStart, long windowEnd) {
     return finish(windowStart, windowEnd, Partitioning.NONE);
@@ -294,7 +301,7 @@ public final class WindowMerger {
     checkNoRuns();
     return state.getKeyCount() == 0
         ? _ -> true
-        : createFinalizer.apply((GroupTable) state).openRows(omittedGroupCount, partitioning);
+        : createFinalizer.apply((GroupTable) state).openRows(omittedGroupCount, partitioning, helperThreads);
   }
 
   private EncodedState readState(ByteBuffer encoded) {

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ final class Pipeline {
   private final TablePlan plan;
   private final List<Combiner> combiners;
   private int chunkBytes = Integer.MAX_VALUE;
+  private List<Executor> helperThreads = List.of();
 
   /** The seed 0 runs everything as one task. */
   Pipeline(TablePlan plan, List<BatchRange> batches, long seed) {
@@ -59,6 +61,11 @@ final class Pipeline {
 
   Pipeline setChunkBytes(int byteCount) {
     chunkBytes = byteCount;
+    return this;
+  }
+
+  Pipeline setHelperThreads(List<Executor> threads) {
+    helperThreads = threads;
     return this;
   }
 
@@ -132,6 +139,7 @@ final class Pipeline {
     }
     List<ResultChunk> chunks = new ArrayList<>();
     for (WindowMerger merger : mergers) {
+      merger.setHelperThreads(helperThreads);
       ResultEncoder encoder = merger.finish(WINDOW_START, WINDOW_START + 1000);
       do {
         chunks.add(encoder.encodeChunk(chunkBytes));

@@ -54,6 +54,7 @@ final class MergeTable {
   private final AtomicLong isolatedRowBytes = new AtomicLong();
 
   private final ComputeQueue.Sequence work;
+  private final List<Scheduler> helperThreads;
   private final MergeSpill spill;
   private final MemoryPool.Account account;
 
@@ -90,6 +91,7 @@ final class MergeTable {
         isExpensive(definition)
             ? queue.createIsolatedSequence(thread, this::getInlineBytes, isolatedRowBytes)
             : queue.createSequence(thread, this::getInlineBytes);
+    helperThreads = context.threads().listHelperThreads(thread);
     spill = new MergeSpill(context, interval.getWindow().tableId(), thread, work, () -> merger);
     account = spill.getAccount();
   }
@@ -321,6 +323,7 @@ final class MergeTable {
   private WindowMerger getOrCreateMerger() {
     if (merger == null) {
       merger = definition.createTable();
+      merger.setHelperThreads(helperThreads);
     }
     return merger;
   }

@@ -42,6 +42,16 @@ public record ComputeThreads(
             .toList());
   }
 
+  /**
+   * Returns the threads that may share the encoding of a result on {@code mergeThread}. Sharing
+   * costs a fifth more CPU time, so a node with one or two cores has none.
+   */
+  public List<Scheduler> listHelperThreads(Scheduler mergeThread) {
+    return merge.size() <= MIN_MERGE_THREAD_COUNT
+        ? List.of()
+        : merge.stream().filter(thread -> !thread.equals(mergeThread)).toList();
+  }
+
   /** One thread for each view, so that a slow one delays no other. Main loop only. */
   public static final class ViewThreads {
     private final Function<String, Scheduler> threadFactory;

@@ -93,8 +93,9 @@ final class BytesExtremeAccumulator implements Accumulator {
     return maxValueBytes;
   }
 
+  /** The threads that encode one result share {@link #scratch}. */
   @Override
-  public void load(int group, ValueVector result, int row) {
+  public synchronized void load(int group, ValueVector result, int row) {
     if (extremes[group].length == 0) {
       result.setNull(row);
       return;

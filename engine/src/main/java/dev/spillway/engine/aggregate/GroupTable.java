@@ -284,7 +284,10 @@ public final class GroupTable implements OutputState {
     return keys.compareGroups(left, right);
   }
 
-  /** Loads the keys of {@code count} groups from index {@code start} into rows from 0. */
+  /**
+   * Loads the keys of {@code count} groups from index {@code start} into rows from 0. Several
+   * threads may load at once, while none changes the table.
+   */
   public void loadKeys(int[] groups, int start, int count, ValueVector[] keyVectors) {
     keys.load(groups, start, count, keyVectors);
   }

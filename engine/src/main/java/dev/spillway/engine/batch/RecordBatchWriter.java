@@ -27,6 +27,10 @@ public final class RecordBatchWriter {
   private static final ThreadLocal<ZstdCompressCtx> ZSTD_CONTEXT =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL));
 
+  /** Has space for a batch that does not compress, which is 20 times the size of a usual one. */
+  private static final ThreadLocal<ByteArena> ZSTD_OUTPUT =
+      ThreadLocal.withInitial(() -> new ByteArena(0));
+
   private final long timestampMillis;
   private final int targetBytes;
   private final ByteArena records = new ByteArena(256);
@@ -94,13 +98,33 @@ public final class RecordBatchWriter {
   public boolean appendBatches(ByteBuffer source) {
     flush();
     while (source.hasRemaining() && !isFull()) {
-      int start = batches.getSize();
-      int length = BatchFormat.LEADER_EPOCH + source.getInt(source.position() + BatchFormat.LENGTH);
-      source.get(batches.reserve(length), start, length);
-      batches.setSize(start + length);
-      sealBatch(batches.toBuffer().slice(start, length));
+      appendBatch(source);
     }
     return !source.hasRemaining();
+  }
+
+  /** Returns an empty writer with a {@code partCount}th of the target size. Any thread may call. */
+  public RecordBatchWriter createPart(int partCount) {
+    var part = new RecordBatchWriter(timestampMillis, Math.ceilDiv(targetBytes, partCount));
+    // A part has many rows, and growing its buffer step by step would allocate twice as much.
+    var _ = part.records.reserve(TARGET_BATCH_BYTES + TARGET_BATCH_BYTES / 16);
+    return part;
+  }
+
+  /** Appends all records of {@code part} without recompression, even if this writer is full. */
+  public void appendPart(RecordBatchWriter part) {
+    flush();
+    for (ByteBuffer source = part.finish(); source.hasRemaining(); ) {
+      appendBatch(source);
+    }
+  }
+
+  private void appendBatch(ByteBuffer source) {
+    int start = batches.getSize();
+    int length = BatchFormat.LEADER_EPOCH + source.getInt(source.position() + BatchFormat.LENGTH);
+    source.get(batches.reserve(length), start, length);
+    batches.setSize(start + length);
+    sealBatch(batches.toBuffer().slice(start, length));
   }
 
   /**
@@ -156,13 +180,15 @@ public final class RecordBatchWriter {
       return;
     }
     int capacity = (int) Zstd.compressBound(records.getSize());
-    byte[] bytes = batches.reserve(BatchFormat.HEADER_BYTES + capacity);
-    int start = batches.getSize();
-    int payload = start + BatchFormat.HEADER_BYTES;
+    ByteArena output = ZSTD_OUTPUT.get();
+    byte[] payload = output.reserve(capacity);
     int payloadLength =
         ZSTD_CONTEXT
             .get()
-            .compressByteArray(bytes, payload, capacity, records.getArray(), 0, records.getSize());
+            .compressByteArray(payload, 0, capacity, records.getArray(), 0, records.getSize());
+    output.clearAndTrim();
+    byte[] bytes = batches.reserve(BatchFormat.HEADER_BYTES + payloadLength);
+    System.arraycopy(payload, 0, bytes, batches.getSize() + BatchFormat.HEADER_BYTES, payloadLength);
     finishBatch(payloadLength);
   }
 

@@ -14,7 +14,7 @@ import dev.spillway.engine.vector.ValueVector;
 
 /** Presents a window's groups to group expressions, one batch of rows at a time. */
 final class GroupCursor {
-  private static final int MAX_BATCH_ROWS = 512;
+  static final int MAX_BATCH_ROWS = 512;
   private static final int MAX_CACHE_BYTES = 2 << 20;
 
   /** Many windows can be open at once, so their caches follow their state, which is bounded. */

@@ -4,6 +4,7 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.json.JsonOutput;
+import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -110,8 +113,12 @@ public final class ViewFinalizer {
 
   /**
    * {@code unlistedOmissionCount} is the sum over the candidates that were merged into the table.
+   * {@code helperThreads} may share the encoding.
    */
-  public RowSource openRows(long unlistedOmissionCount, Partitioning rowPartitioning) {
+  public RowSource openRows(
+      long unlistedOmissionCount,
+      Partitioning rowPartitioning,
+      List<? extends Executor> helperThreads) {
     setPartitioning(rowPartitioning);
     RowEncoder encoder = new RowEncoder(view, cursor);
     RowSource omissionRow = writer -> writeOmissions(writer, unlistedOmissionCount);
@@ -119,7 +126,11 @@ public final class ViewFinalizer {
       int[] groups = applyHaving(table.listGroups());
       table.sortGroups(groups);
       sortByPartition(groups);
-      return createRowSource(encoder, groups, () -> {}, omissionRow);
+      Function<int[], RowSource> openRemainder =
+          remainder -> createRowSource(encoder, remainder, () -> {}, omissionRow);
+      return !helperThreads.isEmpty() && canEncodeInParallel()
+          ? new ParallelRowSource(groups, helperThreads, this::openSliceRows, openRemainder)
+          : openRemainder.apply(groups);
     }
     Evaluator rankFilter = compileRankFilter();
     TopKSelector.Ranking ranking = rankGroups(table.listGroups()).getRanking();
@@ -131,6 +142,19 @@ public final class ViewFinalizer {
                 ranking.groups,
                 index -> ranking.rowNumbers[getRankingIndex.applyAsInt(index)]);
     return createRowSource(encoder, ranking.groups, filter, omissionRow);
+  }
+
+  /** Large rows would take their memory on each helper, and expensive calls would block them. */
+  private boolean canEncodeInParallel() {
+    return cursor.capacity == GroupCursor.MAX_BATCH_ROWS
+        && !partitioning.splitsRows()
+        && ExpensiveCalls.streamCalls(view.listGroupExpressions()).findAny().isEmpty();
+  }
+
+  /** Returns the rows of {@code groups}, which have passed HAVING. Any thread may call. */
+  private RowSource openSliceRows(int[] groups) {
+    ViewFinalizer slice = new ViewFinalizer(view, table, windowStart, windowEnd, cursor.maxRowBytes);
+    return slice.createRowSource(new RowEncoder(view, slice.cursor), groups, () -> {}, _ -> true);
   }
 
   /**
