@@ -301,7 +301,9 @@ public final class WindowMerger {
     checkNoRuns();
     return state.getKeyCount() == 0
         ? _ -> true
-        : createFinalizer.apply((GroupTable) state).openRows(omittedGroupCount, partitioning, helperThreads);
+        : createFinalizer
+            .apply((GroupTable) state)
+            .openRows(omittedGroupCount, partitioning, helperThreads);
   }
 
   private EncodedState readState(ByteBuffer encoded) {

@@ -43,7 +43,8 @@ class ParallelEncodingTest {
   void helpersEncodeEachRowOnceInKeyOrder(int groupCount, int chunkBytes) {
     var view = new ViewBuilder(List.of(ID), createAggregate(AggregateFunction.MAX, NAME));
     Pipeline pipeline = createPipeline(view, groupCount).setChunkBytes(chunkBytes);
-    List<ResultChunk> expectedChunks = pipeline.setHelperThreads(BLOCKED_HELPERS).finishOutput(1, 1);
+    List<ResultChunk> expectedChunks =
+        pipeline.setHelperThreads(BLOCKED_HELPERS).finishOutput(1, 1);
 
     try (ExecutorService threads = Executors.newFixedThreadPool(3)) {
       pipeline.setHelperThreads(Collections.nCopies(3, threads));
@@ -96,7 +97,8 @@ class ParallelEncodingTest {
     var view = new ViewBuilder(List.of(NAME), COUNT_ALL);
     view.addOutput(
         "has_digit",
-        createCall(DataType.BOOLEAN, ScalarFunction.REGEXP, view.getKey(0), createLiteral("[0-9]")));
+        createCall(
+            DataType.BOOLEAN, ScalarFunction.REGEXP, view.getKey(0), createLiteral("[0-9]")));
     List<Runnable> queuedTasks = new ArrayList<>();
     Executor helper = queuedTasks::add;
 

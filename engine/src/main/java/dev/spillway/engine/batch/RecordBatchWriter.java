@@ -188,7 +188,8 @@ public final class RecordBatchWriter {
             .compressByteArray(payload, 0, capacity, records.getArray(), 0, records.getSize());
     output.clearAndTrim();
     byte[] bytes = batches.reserve(BatchFormat.HEADER_BYTES + payloadLength);
-    System.arraycopy(payload, 0, bytes, batches.getSize() + BatchFormat.HEADER_BYTES, payloadLength);
+    System.arraycopy(
+        payload, 0, bytes, batches.getSize() + BatchFormat.HEADER_BYTES, payloadLength);
     finishBatch(payloadLength);
   }
 

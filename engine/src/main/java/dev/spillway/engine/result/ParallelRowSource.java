@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A round divides the next groups into {@link #SLICE_COUNT} slices. Each is rendered and
  * compressed by the first thread that takes it, and the batches are then appended in order. The
  * calling thread takes slices too, so it never waits for a helper that is busy with other work. The
- * bytes do not depend on which thread takes a slice, and no slice stays in memory between two chunks.
+ * bytes do not depend on which thread takes a slice, and no slice stays in memory between two
+ * chunks.
  *
  * <p>A slice may fill only its share of a chunk. If its rows are wider than that, the round ends
  * with the rows that fit, and the later rounds are shorter.

@@ -153,7 +153,8 @@ public final class ViewFinalizer {
 
   /** Returns the rows of {@code groups}, which have passed HAVING. Any thread may call. */
   private RowSource openSliceRows(int[] groups) {
-    ViewFinalizer slice = new ViewFinalizer(view, table, windowStart, windowEnd, cursor.maxRowBytes);
+    ViewFinalizer slice =
+        new ViewFinalizer(view, table, windowStart, windowEnd, cursor.maxRowBytes);
     return slice.createRowSource(new RowEncoder(view, slice.cursor), groups, () -> {}, _ -> true);
   }
 
