@@ -95,3 +95,7 @@ At 17% steal time, the p99 was 4 ms and the maximum 16. `benchmarks/run --stalls
   That estimate is still low by the fastest commit, so about 4 ms move from the closing entry to the delivery.
 - The maximum over all nodes is not the critical path: a hedged node finishes late and delays nothing. So each result carries the steps of its last contribution.
 - The kernel had no `netem`. A netfilter queue with a delayed verdict gives a round trip of 2.2 ms (p99 2.4), and carries 590 MB/s on one connection. It also delays a node's resident executor, which separate machines do not.
+
+## Second question for separate machines
+
+Do stages, measured memory and parallel encoding keep or lower the delay at full size? And does the [wait after a relapse](flapping-nodes.md) gain anything under real steal time, which one machine does not reproduce?
