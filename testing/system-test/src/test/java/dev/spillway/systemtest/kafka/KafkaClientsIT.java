@@ -11,6 +11,7 @@ import dev.spillway.systemtest.kafka.FaultProxy.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
@@ -102,7 +103,9 @@ class KafkaClientsIT {
       assertThat(result.exitCode()).isNotZero();
       assertThat(result.errors()).containsIgnoringCase("policy violation");
     }
-    assertThat(cluster.getNode(0).readLog()).contains("enable.idempotence=true");
+    // Partition 0 leaves node 0 while that node counts as slow.
+    assertThat(IntStream.range(0, cluster.getNodeCount()).mapToObj(cluster::getNode))
+        .anySatisfy(node -> assertThat(node.readLog()).contains("enable.idempotence=true"));
     assertCountedOnce(cluster, "refused", 0);
   }
 
