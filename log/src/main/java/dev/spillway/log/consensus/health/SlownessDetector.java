@@ -11,9 +11,6 @@ public final class SlownessDetector {
   /** An outlier exceeds twice the median by this many milliseconds or percentage points. */
   private static final long MARGIN = 30;
 
-  /** The margin for a node that is already slow. See journal/slow-nodes.md. */
-  private static final long RECOVERY_MARGIN = 10;
-
   /** The bucket drains this many times more slowly than it fills. */
   private static final int DRAIN_DIVISOR = 4;
 
@@ -32,11 +29,6 @@ public final class SlownessDetector {
   public static long computeLimit(LongStream values) {
     long[] sorted = values.sorted().toArray();
     return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + MARGIN;
-  }
-
-  /** Returns {@code limit}, a result of {@link #computeLimit}, or a lower one while this is slow. */
-  public long applyHysteresis(long limit) {
-    return isSlow ? limit - MARGIN + RECOVERY_MARGIN : limit;
   }
 
   public void record(boolean isOutlier, long elapsedMillis) {

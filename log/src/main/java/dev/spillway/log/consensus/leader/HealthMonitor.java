@@ -4,7 +4,6 @@ import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.health.AdaptiveTimeout;
 import dev.spillway.log.consensus.health.NodeSession;
 import dev.spillway.log.consensus.health.NodeSessions;
-import dev.spillway.log.consensus.health.RelapseBackoff;
 import dev.spillway.log.consensus.health.SlownessDetector;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.NodePhase;
@@ -24,7 +23,7 @@ import java.util.Map;
 /**
  * Decides on the leader which nodes are healthy, and so each one's {@link Member#rampStep}. A node
  * that is silent, slow or terminating loses its work at once. One that is healthy again gets it
- * back in steps, and later after each relapse. See journal/leadership.md and journal/slow-nodes.md.
+ * back in steps. See journal/leadership.md.
  */
 final class HealthMonitor {
   private static final long STEP_SECONDS = 4;
@@ -37,17 +36,14 @@ final class HealthMonitor {
 
   private static final class Health {
     final SlownessDetector slowness;
-    final RelapseBackoff backoff;
     long nextStepSecond;
     boolean wasSilent;
 
-    Health(SlownessDetector slowness, RelapseBackoff backoff) {
+    Health(SlownessDetector slowness) {
       this.slowness = slowness;
-      this.backoff = backoff;
     }
   }
 
-  private final Clock clock;
   private final LogConfig.Timing timing;
   private final NodeSessions sessions;
   private final RaftReplica replica;
@@ -60,7 +56,6 @@ final class HealthMonitor {
   /** A node that has no work at the start of the term must prove its health to this leader too. */
   HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
     SequencerState state = replica.getState();
-    this.clock = clock;
     this.replica = replica;
     this.timing = timing;
     this.sessions = sessions;
@@ -101,8 +96,7 @@ final class HealthMonitor {
       } else if (replica.isRecovering() || !membership.canCarryLoad(workingCount - 1)) {
         step = Member.WARM_STEP;
       } else {
-        boolean isUnhealthy = isSlow(member) || getHealth(member).backoff.isActive();
-        step = isUnhealthy && !isOverloaded ? 0 : chooseRampStep(member, isStepDue);
+        step = isSlow(member) && !isOverloaded ? 0 : chooseRampStep(member, isStepDue);
         workingCount -= step == Member.WARM_STEP ? 0 : 1;
       }
       if (step != member.rampStep()) {
@@ -125,14 +119,12 @@ final class HealthMonitor {
     long stallLimitPercent =
         SlownessDetector.computeLimit(members.stream().mapToLong(this::getStallPercent));
     for (Member member : members) {
-      Health health = getHealth(member);
-      // Only late timers show that a node still stalls once it has no work.
       boolean isOutlier =
           getRoundTripMillis(member) > roundTripLimitMillis
               || getInputDelayMillis(member) > inputLimitMillis
-              || getStallPercent(member) > health.slowness.applyHysteresis(stallLimitPercent);
+              || getStallPercent(member) > stallLimitPercent;
+      Health health = getHealth(member);
       health.slowness.record(isOutlier, elapsedMillis);
-      health.backoff.record(health.slowness.isSlow(), member.hasWork());
       if (health.wasSilent && !member.isSilent()) {
         silenceTimeout.recordStall();
       }
@@ -212,7 +204,7 @@ final class HealthMonitor {
   }
 
   private Health createHealth(boolean isSlow) {
-    return new Health(new SlownessDetector(timing.nodeTimeoutMillis(), isSlow), new RelapseBackoff(clock));
+    return new Health(new SlownessDetector(timing.nodeTimeoutMillis(), isSlow));
   }
 
   private static long getSecond(long clusterTimeMillis) {
