@@ -24,6 +24,9 @@ public final class ChunkStore {
   private static final long MAX_QUEUED_INPUT_BYTES = 128 << 20;
   private static final long MAX_QUEUED_RESULT_BYTES = 32 << 20;
 
+  /** Smaller chunks may use more of the reserve, so that ordinary views outlast a large result. */
+  private static final int MIN_LARGE_CHUNK_BYTES = 64 << 10;
+
   /** Larger chunks hold nearly all retained bytes, and reading them would delay a restart. */
   private static final int MAX_RESULT_BYTES_VERIFIED_AT_START = 128 << 10;
 
@@ -43,6 +46,7 @@ public final class ChunkStore {
   private long acceptedBytes;
 
   private long measuredAcceptedBytes;
+  private long lastRefusalMillis = Long.MIN_VALUE;
   private boolean isFull;
   private boolean isMeasuring;
 
@@ -110,14 +114,31 @@ public final class ChunkStore {
    * is for the results of accepted input, and the rest for Raft.
    */
   public boolean hasSpaceForRepair(long byteCount) {
-    long unmeasuredBytes = acceptedBytes - measuredAcceptedBytes;
-    return freeBytes - unmeasuredBytes - byteCount >= config.reservedDiskBytes() / 4 * 3;
+    return estimateFreeBytes() - byteCount >= config.reservedDiskBytes() / 4 * 3;
   }
 
-  /** Calls {@code onDurable} once the chunk is synced, or never if the write fails. */
+  private long estimateFreeBytes() {
+    return freeBytes - (acceptedBytes - measuredAcceptedBytes);
+  }
+
+  /**
+   * Calls {@code onDurable} once the chunk is synced, or never if the write fails. A write also
+   * fails if it would take the space that Raft needs: the last quarter of the reserve, or the last
+   * eighth for a small chunk. Senders know this disk's free space too late to ensure that.
+   */
   public void write(DiskRecord chunk, Runnable onDurable) {
-    acceptedBytes += chunk.getSize();
-    getLog(chunk.getKey()).write(chunk, onDurable);
+    SegmentLog log = getLog(chunk.getKey());
+    ChunkKey key = ChunkKey.of(chunk);
+    if (!log.contains(key) && !log.isBeingWritten(key)) {
+      int size = chunk.getSize();
+      long minFreeBytes = config.reservedDiskBytes() / (size < MIN_LARGE_CHUNK_BYTES ? 8 : 4);
+      if (estimateFreeBytes() + log.getSpareBytes() - size < minFreeBytes) {
+        lastRefusalMillis = environment.clock().getMonotonicMillis();
+        return;
+      }
+      acceptedBytes += size;
+    }
+    log.write(chunk, onDurable);
   }
 
   /** The router reads an input chunk once for each table that has batches in it. */
@@ -198,6 +219,7 @@ public final class ChunkStore {
     long reservedBytes = config.reservedDiskBytes();
     isFull =
         freeBytes + input.getSpareBytes() + results.getSpareBytes() < reservedBytes
+            || lastRefusalMillis >= sinceMillis
             || input.hasFailedSince(sinceMillis)
             || results.hasFailedSince(sinceMillis);
     if (freeBytes < reservedBytes) {

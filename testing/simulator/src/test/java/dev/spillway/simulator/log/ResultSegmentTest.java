@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ResultSegmentTest {
@@ -179,6 +180,39 @@ class ResultSegmentTest {
 
     assertThat(store.isFull()).isFalse();
     assertThat(store.getFreeBytes()).isGreaterThan(reservedDiskBytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RESULT, 200000, 4", "INPUT, 200000, 4", "RESULT, 20000, 8"})
+  void burstOfWritesLeavesSpaceForRaftAndSucceedsWhenSpaceReturns(
+      ProposalKind kind, int chunkBytes, int reserveDivisor) throws IOException {
+    reservedDiskBytes = 4L * SEGMENT_BYTES;
+    long capacityBytes = reservedDiskBytes + SEGMENT_BYTES;
+    disk.setCapacityBytes(capacityBytes);
+    startStore();
+    for (int counter = 1; counter <= 2 * capacityBytes / chunkBytes; counter++) {
+      chunks.add(
+          DiskRecord.create(
+              ProposalId.create(1, kind, counter), List.of(ByteBuffer.allocate(chunkBytes))));
+      store.write(chunks.getLast(), () -> {});
+      runForMillis(5);
+    }
+    runForMillis(1_000);
+
+    long minFreeBytes = reservedDiskBytes / reserveDivisor;
+    assertThat(capacityBytes - disk.getUsedBytes())
+        .isBetween(minFreeBytes, minFreeBytes + 2L * chunkBytes);
+    assertThat(store.isFull()).isTrue();
+    List<DiskRecord> confirmed = new ArrayList<>();
+    chunks.forEach(chunk -> store.write(chunk, () -> confirmed.add(chunk)));
+    runForMillis(1_000);
+    assertThat(confirmed).isNotEmpty().isEqualTo(chunks.stream().filter(this::isStored).toList());
+
+    disk.setCapacityBytes(4 * capacityBytes);
+    runForMillis(1_000);
+    chunks.forEach(chunk -> store.write(chunk, () -> {}));
+    runForMillis(1_000);
+    assertThat(chunks).allMatch(this::isStored);
   }
 
   private boolean isStored(DiskRecord chunk) {
