@@ -222,8 +222,9 @@ public final class ChunkStore {
             || lastRefusalMillis >= sinceMillis
             || input.hasFailedSince(sinceMillis)
             || results.hasFailedSince(sinceMillis);
-    if (freeBytes < reservedBytes) {
-      // A spare segment is free only for its own log, and the reserve is also for the others.
+    if (freeBytes / 2 < reservedBytes) {
+      // A spare segment is free only for its own log. Large results and temporary files wait for
+      // one and a half reserves of free space plus their next write, so spares must not hold that.
       input.deleteEmptySegments();
       results.deleteEmptySegments();
     }

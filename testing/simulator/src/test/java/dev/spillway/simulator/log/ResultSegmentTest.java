@@ -167,6 +167,22 @@ class ResultSegmentTest {
     assertThat(disk.getOpenFileCount()).isOne();
   }
 
+  /** Large results and temporary files wait on such a disk, although it still accepts input. */
+  @ParameterizedTest
+  @ValueSource(ints = {22, 30, 31})
+  void emptySegmentsAreDeletedOnADiskAboveItsReserve(int freeSegmentCount) throws IOException {
+    reservedDiskBytes = 20L * SEGMENT_BYTES;
+    writeChunks();
+    long freeBytes = (long) freeSegmentCount * SEGMENT_BYTES;
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+
+    store.removeResultsIf(chunkId -> ProposalId.getCounter(chunkId) <= 60);
+    runForMillis(1_000);
+
+    assertThat(store.isFull()).isFalse();
+    assertThat(store.getFreeBytes()).isGreaterThanOrEqualTo(freeBytes + 60L * CHUNK_BYTES);
+  }
+
   @Test
   void expiredResultsFreeAFullDisk() throws IOException {
     reservedDiskBytes = 20L * SEGMENT_BYTES;
