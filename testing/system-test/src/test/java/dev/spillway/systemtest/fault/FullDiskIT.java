@@ -48,7 +48,7 @@ class FullDiskIT {
   @Test
   void oneFullDiskIsAvoided() throws Exception {
     try (FaultRun run = new FaultRun(directory, 3)) {
-      mountDisksAndStart(run);
+      mountDisksAndStart(run, DISK_BYTES);
       ResultHistory history = new ResultHistory(run);
       int nodeId = run.getLeaderId();
 
@@ -77,7 +77,7 @@ class FullDiskIT {
   void inputIsRefusedWhileEveryDiskIsFull() throws Exception {
     try (FaultRun run = new FaultRun(directory, 3);
         ProbeTable probes = new ProbeTable(run, 1)) {
-      mountDisksAndStart(run);
+      mountDisksAndStart(run, DISK_BYTES);
       ResultHistory history = new ResultHistory(run);
 
       fillDisks(RESERVED_BYTES / 4);
@@ -148,13 +148,17 @@ class FullDiskIT {
     }
   }
 
-  /** The disks are above the reserve, and below what temporary files must leave free. */
+  /**
+   * The disks are above the reserve, and below what temporary files must leave free. About 50 MB of
+   * state is accepted before the refusal. The freed disks must hold three times that above one and
+   * a half reserves, which {@link #DISK_BYTES} does not.
+   */
   @Test
   void stateThatFitsNeitherMemoryNorDiskIsRefused() throws Exception {
     try (FaultRun run = new FaultRun(directory, 3);
         ProbeTable probes = new ProbeTable(run, 3)) {
       run.getCluster().setSetting("limits.max-memory-bytes", "4 MiB");
-      mountDisksAndStart(run);
+      mountDisksAndStart(run, 8 * DISK_BYTES);
       fillDisks(RESERVED_BYTES * 23 / 16);
 
       probes.awaitHttpRefusal("memory limit", () -> probes.sendRecords(0, 100, 50_000));
@@ -193,11 +197,11 @@ class FullDiskIT {
     return response;
   }
 
-  private void mountDisksAndStart(FaultRun run) throws Exception {
+  private void mountDisksAndStart(FaultRun run, long sizeBytes) throws Exception {
     ManualCluster cluster = run.getCluster();
     cluster.setSetting("log.reserved-disk-bytes", RESERVED_BYTES);
     for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
-      disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), DISK_BYTES));
+      disks.add(SmallDisk.mount(cluster.getDataDirectory(nodeId), sizeBytes));
     }
     run.start();
   }
