@@ -79,3 +79,5 @@ The changes also had a cost. In two runs the node with 7% relapsed, and was then
 
 At 10 million events/s, overloaded nodes counted as slow. The likely signal is the age of their uncommitted input, which depends on their load.
 It is also the only signal for a slow link to the replicas, so it cannot simply be removed.
+
+The code of both changes, with `StallingNodeTest`, is commit `ac0c0ffb`, which `e227dbfe` reverts.

@@ -99,3 +99,40 @@ At 17% steal time, the p99 was 4 ms and the maximum 16. `benchmarks/run --stalls
 ## Second question for separate machines
 
 Do stages, measured memory and parallel encoding keep or lower the delay at full size? And does the [wait after a relapse](flapping-nodes.md) gain anything under real steal time, which one machine does not reproduce?
+
+## The second table: busy machines
+
+A new reference cluster, two hours later. Every node had steal time, the worst one 45 / 42 / 56%, and the generators 9 to 17%. The new build is `dcda4115` with the first form of the [parallel encoding](result-path.md).
+It alternated with 0.6.0, with `--warm-up 15 --lead 8 --hold 60 --tail 2`. Every row was exact.
+
+| | New build | 0.6.0 |
+|---|---|---|
+| Burst p50 | 295 / 279 / 286 | 359 / 328 / 232 |
+| Burst p99 | 1,251 / 798 / 964 | 1,606 / 1,562 / 634 |
+| p99 of its first 10 s | 1,489 / 973 / 1,217 | 976 / 1,180 / 758 |
+| Worst window | 1,070 / 692 / 739 | 1,520 / 1,415 / 529 |
+| Generator's worst lag | 528 / 196 / 155 | 206 / 1,146 / 437 |
+| Nodes' CPU-seconds | 395 / 406 / 410 | 396 / 402 / 381 |
+
+The ranges overlap, so this shows neither a gain nor a loss. The first 10 s had a higher p99 in two pairs of three, which the work on the onset should check. There was no time to run the wait after a relapse.
+
+| Phase | Limit | Mean event | Slowest 1% | Second run's median window: half, 90%, last |
+|---|---|---|---|---|
+| Generator's lag | 0 | 5 / 1 / 2 | 1 / 4 / 3 | |
+| Send to acknowledgement | 17; 27 | 72 / 60 / 69 | 332 / 190 / 358 | |
+| Closing entry | 4 | 19 / 15 / 15 | 22 / 11 / 27 | 7, 12, 16 |
+| Failover | 0 | 7 / 1 / 8 | 0 / 0 / 178 | |
+| **Last tasks and split** | 3 | 113 / 86 / 121 | **747 / 420 / 383** | 28, 52, 78 |
+| Exchange | 1 | 15 / 11 / 11 | 11 / 15 / 6 | 89, 102, 111 |
+| Merge and encoding | 2 | 19 / 16 / 17 | 20 / 32 / 17 | 95, 106, 108 |
+| Result's copies and commit | 4 | 62 / 62 / 54 | 186 / 147 / 71 | 137, 150, 169 |
+| Commit to last row | 10 | 59 / 57 / 42 | 57 / 57 / 47 | |
+
+Until 90% had committed, nodes computed for 21 to 23% of their CPU time, spent 27 to 28% in the kernel, waited 3% for disks, idled 31 to 35% and lost 13 to 18%. Worker hosts idled 34 to 41%.
+The last were last because their machines were slower: two nodes caused nearly all of the slowest events' last tasks in each run. Shares of the work changed 52 / 30 / 57 times.
+
+This corrects a guess above: **the generator is not the cause** of a p99 near 1,000. Its lag is at most 4 ms of the slowest events. On busy machines the order of the work is
+the last tasks of a starved node and of the onset, then its acknowledgements, and then the steps in series, which every starved wake-up lengthens.
+
+On one 32-core machine (`benchmarks/run --warm-up 15 --lead 10 --hold 20 --tail 2`, in turn), `00e4d363` had a burst p99 of 178 / 334 / 170 against 665 / 233 / 376 for 0.6.0, which followed the host's steal time on both sides.
+Its p50 at normal load was 74 / 77 / 65 against 62 / 63 / 69, and its nodes used 8.5 / 9.0 / 8.2 CPU-seconds per million events against 8.1 in each run. Both may be a small cost of stages and measured memory.
