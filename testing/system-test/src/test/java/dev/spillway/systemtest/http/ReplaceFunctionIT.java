@@ -87,7 +87,7 @@ class ReplaceFunctionIT {
 
       assertThat(node.readLog())
           .containsOnlyOnce("IllegalArgumentException: quantity -7")
-          .contains("Function get_build failed", "at shop.Functions.getBuild");
+          .contains("Function get_build failed", "at udf//shop.Functions.getBuild");
     }
   }
 
