@@ -12,6 +12,8 @@
   <properties>
     <!-- Most test classes use one thread. -->
     <forkCount>4</forkCount>
+    <!-- Without a limit, each fork grows toward a quarter of the machine's memory. -->
+    <argLine>${test.jvm.options} -Xmx6g</argLine>
   </properties>
 
   <dependencies>
