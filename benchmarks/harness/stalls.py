@@ -12,9 +12,9 @@ from .faults import pause_processes
 from .threads import run_in_background
 
 # The steal time of the nodes and worker hosts in one run on separate machines.
-NODE_STALL_SHARES = (0.45, 0.17, 0.16, 0.10, 0.09, 0.03, 0.01, 0.01)
-WORKER_HOST_STALL_SHARES = (0.14, 0.11, 0.07, 0.02, 0.02, 0.02)
-MAX_STALL_SECONDS = 0.4
+NODE_STALL_SHARES = (0.56, 0.26, 0.17, 0.11, 0.11, 0.10, 0.08, 0.06)
+WORKER_HOST_STALL_SHARES = (0.24, 0.14, 0.10, 0.08, 0.06, 0.04)
+MAX_STALL_SECONDS = 0.2
 REFRESH_INTERVAL_SECONDS = 0.5
 
 
@@ -25,7 +25,8 @@ class StalledMachine:
     list_pids: Callable[[], list]
 
     def stall_repeatedly(self, generator, has_ended):
-        mean_stall_seconds = 0.01 + 0.1 * self.stall_share
+        # This fits that run's counts of stalls above 20, 50 and 100 ms: the mean is 8 ms at a share of 56%.
+        mean_stall_seconds = 0.002 + 0.011 * self.stall_share
         mean_run_seconds = mean_stall_seconds * (1 - self.stall_share) / self.stall_share
         pids, refresh_time = [], 0
         while not has_ended.wait(generator.expovariate(1 / mean_run_seconds)):
