@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -34,7 +36,7 @@ import org.apache.flink.sql.parser.ddl.view.SqlDropView;
 /**
  * Applies the DDL statements of one script to a private copy of a catalog. A table or view whose
  * name exists before and after the script keeps its id, and so its data, even if the script drops
- * it.
+ * it. A view that reads another is compiled again at the end of a script that defines the other.
  */
 final class CatalogEditor {
   static final int MAX_DEFINITION_COUNT = 1000;
@@ -48,6 +50,8 @@ final class CatalogEditor {
   private final List<TableDefinition> tables;
   private final List<ViewDefinition> views;
   private final List<FunctionDefinition> functions;
+  private final List<NamedQuery> queries;
+  private final ViewGraph viewGraph = new ViewGraph();
 
   /** By view name, the definition of its table against which the view was compiled. */
   private final Map<String, TableDefinition> boundTables = new HashMap<>();
@@ -55,10 +59,13 @@ final class CatalogEditor {
   /** The names of the tables and views that the script creates or alters. */
   private final Set<String> targetNames = new HashSet<>();
 
+  /** The names of the views that the script drops or replaces. */
+  private final Set<String> removedViewNames = new HashSet<>();
+
   private final Set<String> createdTableNames = new HashSet<>();
   private final Set<String> createdFunctionNames = new HashSet<>();
 
-  /** The checks of {@link #applyUnordered} that no view is left without its table or function. */
+  /** The checks of {@link #applyUnordered} that no view is left without what it names. */
   private final List<Runnable> dependencyChecks = new ArrayList<>();
 
   private int nextId;
@@ -71,6 +78,7 @@ final class CatalogEditor {
     tables = new ArrayList<>(initial.tables());
     views = new ArrayList<>(initial.views());
     functions = new ArrayList<>(initial.functions());
+    queries = new ArrayList<>(initial.queries());
     nextId = initial.nextId();
     views.forEach(
         view -> boundTables.put(view.name(), initial.findTable(view.tableId()).orElseThrow()));
@@ -79,8 +87,10 @@ final class CatalogEditor {
   Catalog getCatalog() {
     tables.sort(Comparator.comparingInt(TableDefinition::id));
     views.sort(Comparator.comparingInt(ViewDefinition::id));
+    queries.sort(Comparator.comparingInt(NamedQuery::id));
     boolean hasSameFunctions = Set.copyOf(functions).equals(Set.copyOf(initial.functions()));
-    return new Catalog(nextId, tables, views, hasSameFunctions ? initial.functions() : functions);
+    return new Catalog(
+        nextId, tables, views, hasSameFunctions ? initial.functions() : functions, queries);
   }
 
   /** Returns the final catalog. A definition that is only written differently keeps its text. */
@@ -94,7 +104,10 @@ final class CatalogEditor {
       }
     }
     Catalog edited = getCatalog();
-    views.replaceAll(view -> updateView(view, edited));
+    Set<String> outdatedNames = collectOutdatedViews();
+    updateQueries(edited, outdatedNames);
+    views.replaceAll(view -> updateView(view, edited, outdatedNames.contains(view.name())));
+    targetNames.addAll(outdatedNames);
     tables.replaceAll(
         table ->
             initial
@@ -106,8 +119,15 @@ final class CatalogEditor {
             initial
                 .findView(view.id())
                 .filter(old -> old.equals(view.withIdentity(old.id(), old.sql())))
-                .filter(old -> ViewCompiler.hasSameQuery(old, view))
+                .filter(old -> ViewCompiler.hasSameQuery(old.sql(), view.sql()))
                 .orElse(view));
+    queries.replaceAll(
+        query ->
+            initial
+                .findQuery(query.name())
+                .filter(old -> old.equals(query.withIdentity(old.id(), old.sql())))
+                .filter(old -> ViewCompiler.hasSameQuery(old.sql(), query.sql()))
+                .orElse(query));
     return new PlannedScript(getCatalog(), listTargetIds());
   }
 
@@ -156,15 +176,14 @@ final class CatalogEditor {
       case SqlCreateFunction create -> createFunction(create, mayReplace, keepsExisting);
       case SqlAlterTable alter -> alterTable(alter, statement.text());
       case SqlDropTable drop -> dropTable(drop);
-      case SqlDropView drop ->
-          findDropped(drop, "view", getCatalog()::findView).ifPresent(views::remove);
+      case SqlDropView drop -> dropView(drop);
       case SqlDropFunction drop -> dropFunction(drop);
       default ->
           throw new SqlException(
               node,
               "only CREATE and DROP of a TABLE, VIEW or FUNCTION, and ALTER TABLE, are supported");
     }
-    if (tables.size() + views.size() + functions.size() > MAX_DEFINITION_COUNT) {
+    if (tables.size() + views.size() + queries.size() + functions.size() > MAX_DEFINITION_COUNT) {
       throw new SqlException(
           node, "a catalog holds at most " + MAX_DEFINITION_COUNT + " tables, views and functions");
     }
@@ -181,7 +200,7 @@ final class CatalogEditor {
     }
     TableDefinition table = new TableBinder(catalog, userFunctions).bindTable(name, sql, statement);
     checkNoConflict(statement, "table", existing.isPresent() && !mayReplace);
-    checkNoConflict(statement, "view", catalog.findView(name).isPresent());
+    checkNoConflict(statement, "view", catalog.findViewSql(name).isPresent());
     int id =
         existing
             .or(() -> initial.findTable(name))
@@ -212,49 +231,117 @@ final class CatalogEditor {
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
     targetNames.add(name);
-    Optional<ViewDefinition> existing = catalog.findView(name);
-    if (keepsExisting && existing.isPresent()) {
+    boolean exists = catalog.findViewSql(name).isPresent();
+    if (keepsExisting && exists) {
       return;
     }
-    addView(statement, sql);
+    QueryBinder.BoundQuery query =
+        new QueryBinder(catalog, userFunctions)
+            .bindQuery(name, statement.getFieldList(), statement.getQuery());
     checkNoConflict(statement, "table", catalog.findTable(name).isPresent());
-    checkNoConflict(statement, "view", existing.isPresent() && !mayReplace);
+    checkNoConflict(statement, "view", exists && !mayReplace);
+    if (query.isPublished()) {
+      addView(query.toView(name, sql), catalog);
+    } else if (catalog.findView(name).isEmpty()) {
+      addQuery(query.toNamedQuery(name, sql), catalog);
+    } else {
+      throw new SqlException(
+          statement.getQuery(),
+          ("the new query has no aggregate, so view %s would lose its topic and history; add a"
+                  + " window and GROUP BY, or DROP VIEW first")
+              .formatted(name));
+    }
   }
 
-  private void addView(SqlCreateView statement, String sql) {
-    String name = getStreamName(statement);
-    Catalog catalog = getCatalog();
-    ViewDefinition view =
-        new QueryBinder(catalog, userFunctions)
-            .bindView(name, sql, statement.getFieldList(), statement.getQuery());
-    Optional<ViewDefinition> existing = catalog.findView(name);
+  private void addView(ViewDefinition view, Catalog catalog) {
+    String name = view.name();
     int id =
-        existing.or(() -> initial.findView(name)).map(ViewDefinition::id).orElseGet(() -> nextId++);
-    existing.ifPresent(views::remove);
-    views.add(view.withIdentity(id, sql));
+        catalog
+            .findView(name)
+            .or(() -> initial.findView(name))
+            .map(ViewDefinition::id)
+            .orElseGet(() -> nextId++);
+    removeView(name);
+    views.add(view.withIdentity(id, view.sql()));
     boundTables.put(name, catalog.findTable(view.tableId()).orElseThrow());
   }
 
+  private void addQuery(NamedQuery query, Catalog catalog) {
+    int id =
+        catalog
+            .findQuery(query.name())
+            .or(() -> initial.findQuery(query.name()))
+            .map(NamedQuery::id)
+            .orElseGet(() -> nextId++);
+    removeView(query.name());
+    queries.add(query.withIdentity(id, query.sql()));
+  }
+
+  private void removeView(String name) {
+    if (views.removeIf(view -> view.name().equals(name))
+        || queries.removeIf(query -> query.name().equals(name))) {
+      removedViewNames.add(name);
+    }
+  }
+
+  /** Returns the views whose plans may contain an earlier text of a view that they read. */
+  private Set<String> collectOutdatedViews() {
+    return viewGraph.collectDownstream(getCatalog(), removedViewNames);
+  }
+
+  /** Checks the named queries that the script can have changed, and updates their columns. */
+  private void updateQueries(Catalog catalog, Set<String> outdatedNames) {
+    if (queries.isEmpty()) {
+      return;
+    }
+    Set<String> names = new HashSet<>(outdatedNames);
+    tables.stream()
+        .filter(table -> targetNames.contains(table.name()))
+        .forEach(table -> names.addAll(viewGraph.listReaders(catalog, table.name())));
+    createdFunctionNames.forEach(name -> names.addAll(viewGraph.listCallers(catalog, name)));
+    names.addAll(viewGraph.collectDownstream(catalog, names));
+    ViewCompiler compiler = new ViewCompiler(userFunctions);
+    queries.replaceAll(
+        query ->
+            names.contains(query.name())
+                ? runUpdate(query.name(), () -> compiler.recompileQuery(query, catalog))
+                : query);
+  }
+
   /** Returns {@code view} as its text compiles against {@code catalog}. */
-  private ViewDefinition updateView(ViewDefinition view, Catalog catalog) {
+  private ViewDefinition updateView(ViewDefinition view, Catalog catalog, boolean isOutdated) {
+    ViewCompiler compiler = new ViewCompiler(userFunctions);
+    return runUpdate(
+        view.name(),
+        () ->
+            isOutdated || needsCompilation(view, catalog, compiler)
+                ? compiler.recompileView(view, catalog)
+                : view);
+  }
+
+  /** Refuses a change of the table or of a function that would change the meaning of the text. */
+  private boolean needsCompilation(ViewDefinition view, Catalog catalog, ViewCompiler compiler) {
     TableDefinition bound = Objects.requireNonNull(boundTables.get(view.name()));
     TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
-    ViewCompiler compiler = new ViewCompiler(userFunctions);
+    if (!table.equals(bound)) {
+      compiler.checkAddedColumns(view, bound, catalog, viewGraph.readsView(catalog, view.sql()));
+    }
+    if (table.keepsMembersOf(bound)
+        && table.computedColumns().containsAll(bound.computedColumns())
+        && view.listFunctions().allMatch(functions::contains)) {
+      return false;
+    }
+    compiler.checkTextMatchesPlan(view, bound, catalog);
+    return true;
+  }
+
+  private static <T> T runUpdate(String viewName, Supplier<T> update) {
     try {
-      if (!table.equals(bound)) {
-        compiler.checkAddedColumns(view, bound, catalog);
-      }
-      if (table.keepsMembersOf(bound)
-          && table.computedColumns().containsAll(bound.computedColumns())
-          && view.listFunctions().allMatch(functions::contains)) {
-        return view;
-      }
-      compiler.checkTextMatchesPlan(view, bound, catalog);
-      return compiler.recompileView(view, catalog);
+      return update.get();
     } catch (SqlException e) {
       throw new SqlException(
           "view %s would become invalid (%s); replace or drop it in the same script"
-              .formatted(view.name(), e.getReason()));
+              .formatted(viewName, e.getReason()));
     }
   }
 
@@ -291,6 +378,14 @@ final class CatalogEditor {
     }
   }
 
+  private void dropView(SqlDropView statement) {
+    String name = String.join(".", statement.getFullName());
+    if (findDropped(statement, "view", getCatalog()::findViewSql).isPresent()) {
+      removeView(name);
+      dependencyChecks.add(() -> checkUnused(statement, listOrphanedReaders(name)));
+    }
+  }
+
   private void dropFunction(SqlDropFunction statement) {
     Optional<FunctionDefinition> function =
         findDropped(statement, "function", getCatalog()::findFunction);
@@ -302,10 +397,26 @@ final class CatalogEditor {
 
   /** Returns the names of the users of a dropped table, unless it has been created again. */
   private Stream<String> listOrphans(TableDefinition dropped) {
-    Catalog catalog = getCatalog();
-    return catalog.findTable(dropped.id()).isPresent()
+    if (getCatalog().findTable(dropped.id()).isPresent()) {
+      return Stream.empty();
+    }
+    return Stream.concat(
+        viewGraph.listReaders(getCatalog(), dropped.name()).stream(),
+        listCurrentViews(view -> view.tableId() == dropped.id()));
+  }
+
+  /** Returns the names of the readers of a dropped view, unless it has been created again. */
+  private Stream<String> listOrphanedReaders(String droppedName) {
+    return getCatalog().findViewSql(droppedName).isPresent()
         ? Stream.empty()
-        : catalog.getTablePlan(dropped).views().stream().map(ViewDefinition::name);
+        : viewGraph.listReaders(getCatalog(), droppedName).stream();
+  }
+
+  /** Returns the names of the views whose plans are final, and satisfy {@code predicate}. */
+  private Stream<String> listCurrentViews(Predicate<ViewDefinition> predicate) {
+    List<String> names = views.stream().filter(predicate).map(ViewDefinition::name).toList();
+    Set<String> outdatedNames = names.isEmpty() ? Set.of() : collectOutdatedViews();
+    return names.stream().filter(name -> !outdatedNames.contains(name));
   }
 
   private Stream<String> listOrphans(FunctionDefinition dropped) {
@@ -317,11 +428,11 @@ final class CatalogEditor {
         tables.stream()
             .filter(table -> listFunctions(table).anyMatch(isDropped))
             .map(TableDefinition::name);
-    Stream<String> viewNames =
-        views.stream()
-            .filter(view -> view.listFunctions().anyMatch(isDropped))
-            .map(ViewDefinition::name);
-    return Stream.concat(tableNames, viewNames);
+    return Stream.of(
+            tableNames,
+            viewGraph.listCallers(getCatalog(), dropped.name()).stream(),
+            listCurrentViews(view -> view.listFunctions().anyMatch(isDropped)))
+        .flatMap(names -> names);
   }
 
   private <T> Optional<T> findDropped(
@@ -335,7 +446,7 @@ final class CatalogEditor {
   }
 
   private static void checkUnused(SqlDropObject statement, Stream<String> dependents) {
-    String names = dependents.collect(Collectors.joining(", "));
+    String names = dependents.distinct().collect(Collectors.joining(", "));
     if (!names.isEmpty()) {
       throw new SqlException(
           statement,

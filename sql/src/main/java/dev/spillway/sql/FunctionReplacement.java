@@ -19,7 +19,8 @@ record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature 
         catalog.nextId(),
         catalog.tables().stream().map(this::applyTo).toList(),
         catalog.views().stream().map(this::applyTo).toList(),
-        catalog.functions().stream().map(this::applyTo).toList());
+        catalog.functions().stream().map(this::applyTo).toList(),
+        catalog.queries());
   }
 
   FunctionDefinition applyTo(FunctionDefinition other) {

@@ -1,15 +1,19 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -21,9 +25,13 @@ import org.apache.calcite.sql.SqlOrderBy;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the query of a CREATE VIEW into a {@link ViewDefinition}. */
+/**
+ * Turns the query of a CREATE VIEW into a {@link ViewDefinition} or a {@link NamedQuery}. A view
+ * that the query reads is bound from its stored text, exactly as a subquery is.
+ */
 final class QueryBinder {
   private static final int MAX_QUERY_DEPTH = 64;
 
@@ -34,11 +42,47 @@ final class QueryBinder {
     }
   }
 
+  /** A checked query. Its definitions have the catalog's next id. */
+  final class BoundQuery {
+    private final Relation relation;
+    private final SqlNode source;
+
+    private BoundQuery(Relation relation, SqlNode source) {
+      this.relation = relation;
+      this.source = source;
+    }
+
+    /** Returns whether the query publishes rows. Otherwise it is a named query. */
+    boolean isPublished() {
+      return relation.view().hasAggregation();
+    }
+
+    ViewDefinition toView(String name, String sql) {
+      List<NamedExpression> outputs = relation.scope().listFields();
+      if (outputs.stream().anyMatch(output -> output.name().equals("_error"))) {
+        throw new SqlException(source, "the column name _error is reserved for failure reports");
+      }
+      return relation.view().build(source, catalog.nextId(), name, sql, outputs);
+    }
+
+    NamedQuery toNamedQuery(String name, String sql) {
+      List<Column> columns =
+          relation.scope().listFields().stream()
+              .map(field -> new Column(List.of(field.name()), field.expression().type()))
+              .toList();
+      PlanningBudget.retainNodes(columns.size());
+      return new NamedQuery(catalog.nextId(), name, sql, columns);
+    }
+  }
+
   private final Catalog catalog;
   private final UserFunctions userFunctions;
 
   /** The WITH items in scope, innermost last. */
-  private final List<SqlWithItem> withItems = new ArrayList<>();
+  private List<SqlWithItem> withItems = List.of();
+
+  /** The view that is being defined, and then the views whose text is being bound for it. */
+  private final List<String> viewPath = new ArrayList<>();
 
   private int queryDepth;
 
@@ -47,28 +91,46 @@ final class QueryBinder {
     this.userFunctions = userFunctions;
   }
 
-  /** {@code columnNames} renames the outputs unless it is empty. */
-  ViewDefinition bindView(String name, String sql, List<SqlNode> columnNames, SqlNode query) {
+  /**
+   * The query must not read the view {@code name}. {@code columnNames}, if any, rename its outputs.
+   */
+  BoundQuery bindQuery(String name, List<SqlNode> columnNames, SqlNode query) {
+    viewPath.add(name);
     Relation relation = rename(bindRelation(query), "", columnNames);
     Set<String> names = new HashSet<>();
     for (NamedExpression output : relation.scope().listFields()) {
-      if (output.name().equals("_error")) {
-        throw new SqlException(query, "the column name _error is reserved for failure reports");
-      }
       if (!names.add(output.name())) {
-        throw new SqlException(query, "the view has two columns named " + output.name());
+        throw new SqlException(
+            query, "the view has two columns named " + output.name() + "; rename one with AS");
       }
     }
-    return relation.view().build(query, catalog.nextId(), name, sql, relation.scope().listFields());
+    return new BoundQuery(relation, query);
   }
 
   private Relation bindRelation(SqlNode node) {
     if (++queryDepth > MAX_QUERY_DEPTH) {
-      throw new SqlException(node, "queries are nested more than " + MAX_QUERY_DEPTH + " deep");
+      throw new SqlException(
+          node, "queries and views are nested more than " + MAX_QUERY_DEPTH + " deep");
     }
+    Relation relation = bindRelationByKind(node);
+    queryDepth--;
+    return relation;
+  }
+
+  /** Binds {@code query} with only {@code visibleItems} in scope. */
+  private Relation bindWithItems(List<SqlWithItem> visibleItems, SqlNode query) {
+    List<SqlWithItem> outerItems = withItems;
+    withItems = visibleItems;
+    Relation relation = bindRelation(query);
+    withItems = outerItems;
+    return relation;
+  }
+
+  private Relation bindRelationByKind(SqlNode node) {
     return switch (node.getKind()) {
       case IDENTIFIER -> bindName((SqlIdentifier) node);
-      case EXPLICIT_TABLE -> bindRelation(((SqlCall) node).operand(0));
+      // A TABLE_REF is a name with hints, which cannot change a result.
+      case EXPLICIT_TABLE, TABLE_REF -> bindRelation(((SqlCall) node).operand(0));
       case COLLECTION_TABLE -> bindTumble(((SqlCall) node).operand(0));
       case SELECT -> bindSelect((SqlSelect) node);
       case JOIN -> {
@@ -87,8 +149,9 @@ final class QueryBinder {
             operands.subList(2, operands.size()));
       }
       case WITH -> {
-        ((SqlWith) node).withList.forEach(item -> withItems.add((SqlWithItem) item));
-        yield bindRelation(((SqlWith) node).body);
+        List<SqlWithItem> items = new ArrayList<>(withItems);
+        ((SqlWith) node).withList.forEach(item -> items.add((SqlWithItem) item));
+        yield bindWithItems(items, ((SqlWith) node).body);
       }
       case ORDER_BY -> {
         SqlNodeList order = ((SqlOrderBy) node).orderList;
@@ -100,33 +163,73 @@ final class QueryBinder {
     };
   }
 
+  private Relation bindWindowInput(SqlNode node) {
+    Relation input = bindRelation(node);
+    if (input.view().hasAggregation()) {
+      throw new SqlException(
+          node,
+          "a window over an aggregation is not supported; apply the longer window to its table");
+    }
+    return input;
+  }
+
   private Relation bindName(SqlIdentifier identifier) {
     String name = identifier.toString();
     for (int index = withItems.size() - 1; index >= 0; index--) {
       SqlWithItem item = withItems.get(index);
       if (item.name.toString().equals(name)) {
-        // An item sees only earlier items. The query is a chain, so nothing needs the later ones.
-        withItems.subList(index, withItems.size()).clear();
+        // An item sees only earlier items.
         return rename(
-            bindRelation(item.query), name, item.columnList == null ? List.of() : item.columnList);
+            bindWithItems(withItems.subList(0, index), item.query),
+            name,
+            item.columnList == null ? List.of() : item.columnList);
       }
     }
-    if (catalog.findView(name).isPresent()) {
-      throw new SqlException(identifier, name + " is a view; a view can read only a table");
+    Optional<String> viewSql = catalog.findViewSql(name);
+    if (viewSql.isPresent()) {
+      return inlineView(identifier, viewSql.get());
     }
     TableDefinition table =
-        catalog
-            .findTable(name)
-            .orElseThrow(
-                () ->
-                    new SqlException(
-                        identifier,
-                        "unknown table %s; the tables are %s"
-                            .formatted(
-                                name,
-                                catalog.tables().stream().map(TableDefinition::name).toList())));
+        catalog.findTable(name).orElseThrow(() -> createUnknownNameError(identifier));
     return new Relation(
         new ViewBuilder(table), Scope.of(name, table.columns(), table.computedColumns()));
+  }
+
+  private Relation inlineView(SqlIdentifier identifier, String sql) {
+    String name = identifier.toString();
+    boolean isCycle = viewPath.contains(name);
+    boolean isOutermost = viewPath.size() == 1;
+    viewPath.add(name);
+    if (isCycle) {
+      throw new SqlException(
+          identifier, "a view cannot read itself: " + String.join(" reads ", viewPath));
+    }
+    try {
+      SqlCreateView statement = ScriptParser.parseView(sql);
+      return rename(bindWithItems(List.of(), statement.getQuery()), name, statement.getFieldList());
+    } catch (SqlException e) {
+      // The position of e is in the stored text, not in the script.
+      throw isOutermost
+          ? new SqlException(identifier, "in view " + name + ": " + e.getReason())
+          : e;
+    } finally {
+      viewPath.removeLast();
+    }
+  }
+
+  private SqlException createUnknownNameError(SqlIdentifier identifier) {
+    List<String> viewNames =
+        Stream.concat(
+                catalog.queries().stream().map(NamedQuery::name),
+                catalog.views().stream().map(ViewDefinition::name))
+            .toList();
+    return new SqlException(
+        identifier,
+        "unknown table %s; the tables are %s%s"
+            .formatted(
+                identifier,
+                catalog.tables().stream().map(TableDefinition::name).toList(),
+                viewNames.isEmpty() ? "" : ", and the views are " + viewNames));
   }
 
   private static Relation rename(Relation relation, String alias, List<SqlNode> columnNames) {
@@ -153,7 +256,7 @@ final class QueryBinder {
 
   private Relation bindTumble(SqlCall call) {
     WindowBinder.Tumble tumble = WindowBinder.parseTableFunction(call);
-    Relation input = bindRelation(tumble.input());
+    Relation input = bindWindowInput(tumble.input());
     input
         .view()
         .addWindow(

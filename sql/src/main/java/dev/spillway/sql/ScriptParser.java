@@ -16,6 +16,7 @@ import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 import org.apache.flink.sql.parser.impl.FlinkSqlParserImpl;
 import org.apache.flink.sql.parser.impl.FlinkSqlParserImplConstants;
 import org.apache.flink.sql.parser.impl.Token;
@@ -63,6 +64,11 @@ final class ScriptParser {
               .formatted(script.length(), MAX_SCRIPT_LENGTH));
     }
     return new ScriptParser(script).parseStatements();
+  }
+
+  /** Parses the stored statement of a view or a named query. */
+  static SqlCreateView parseView(String sql) {
+    return (SqlCreateView) parse(sql).getFirst().node();
   }
 
   private List<Statement> parseStatements() {

@@ -50,6 +50,8 @@ public final class SqlFiles {
         .forEach(table -> differences.add("table " + table.name()));
     streamDifferences(catalog.views(), stated.views())
         .forEach(view -> differences.add("view " + view.name()));
+    streamDifferences(catalog.queries(), stated.queries())
+        .forEach(query -> differences.add("view " + query.name()));
     streamDifferences(catalog.functions(), stated.functions())
         .forEach(function -> differences.add("function " + function.name()));
     return differences.stream().distinct().toList();

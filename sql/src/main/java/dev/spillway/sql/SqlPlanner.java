@@ -1,7 +1,9 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -78,9 +80,8 @@ public final class SqlPlanner {
 
   private String describePlans(Catalog catalog, String viewNameOrSql) {
     String name = viewNameOrSql.strip();
-    Optional<ViewDefinition> existing = catalog.findView(name);
-    if (existing.isPresent()) {
-      return PlanExplainer.explain(catalog, existing.get());
+    if (catalog.findViewSql(name).isPresent()) {
+      return describeView(catalog, name);
     }
     if (name.chars().noneMatch(Character::isWhitespace)) {
       throw new SqlException(
@@ -93,24 +94,45 @@ public final class SqlPlanner {
     List<String> plans = new ArrayList<>();
     for (ScriptParser.Statement statement : ScriptParser.parse(viewNameOrSql)) {
       if (statement.node().isA(SqlKind.QUERY)) {
-        ViewDefinition view =
+        QueryBinder.BoundQuery query =
             new QueryBinder(editor.getCatalog(), userFunctions)
-                .bindView("query", statement.text(), List.of(), statement.node());
-        plans.add(PlanExplainer.explain(editor.getCatalog(), view));
+                .bindQuery("", List.of(), statement.node());
+        plans.add(
+            query.isPublished()
+                ? PlanExplainer.explain(
+                    editor.getCatalog(), query.toView("query", statement.text()))
+                : describeQuery(
+                    editor.getCatalog(), query.toNamedQuery("query", statement.text())));
         continue;
       }
       editor.apply(statement);
       if (statement.node() instanceof SqlCreateView create) {
-        Catalog result = editor.getCatalog();
-        plans.add(
-            PlanExplainer.explain(
-                result, result.findView(create.getName().getSimple()).orElseThrow()));
+        plans.add(describeView(editor.getCatalog(), create.getName().getSimple()));
       }
     }
     if (plans.isEmpty()) {
       throw new SqlException(1, 1, "the script has no query or CREATE VIEW to explain");
     }
     return String.join("\n", plans);
+  }
+
+  private static String describeView(Catalog catalog, String name) {
+    return catalog
+        .findView(name)
+        .map(view -> PlanExplainer.explain(catalog, view))
+        .orElseGet(() -> describeQuery(catalog, catalog.findQuery(name).orElseThrow()));
+  }
+
+  private static String describeQuery(Catalog catalog, NamedQuery query) {
+    StringBuilder text =
+        new StringBuilder(
+            "View %s: a named query, which publishes nothing\n".formatted(query.name()));
+    for (Column column : query.columns()) {
+      text.append("  %s %s\n".formatted(column.getName(), column.type()));
+    }
+    List<String> readerNames = new ViewGraph().listReaders(catalog, query.name());
+    return text.append("\nIt runs as part of the views that read it: %s\n".formatted(readerNames))
+        .toString();
   }
 
   private static PlannedScript applyScript(CatalogEditor editor, String script) {

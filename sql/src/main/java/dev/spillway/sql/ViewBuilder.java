@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
@@ -31,6 +32,11 @@ final class ViewBuilder {
 
   ViewBuilder(TableDefinition table) {
     this.table = table;
+  }
+
+  /** Returns whether the operators so far produce rows that can be published. */
+  boolean hasAggregation() {
+    return aggregation != null;
   }
 
   void addFilter(Expression condition) {
@@ -62,7 +68,9 @@ final class ViewBuilder {
   Aggregation addAggregation(
       SqlNode source, ExpressionBinder recordBinder, List<Expression> groupExpressions) {
     if (aggregation != null) {
-      throw new SqlException(source, "an aggregation of an aggregation is not supported");
+      throw new SqlException(
+          source,
+          "an aggregation of an aggregation is not supported; aggregate the table, or a view without an aggregate");
     }
     if (windowMillis == 0) {
       throw new SqlException(
@@ -87,14 +95,10 @@ final class ViewBuilder {
     ranking = added;
   }
 
+  /** Requires {@link #hasAggregation}. */
   ViewDefinition build(
       SqlNode source, int id, String name, String sql, List<NamedExpression> outputs) {
-    if (aggregation == null) {
-      throw new SqlException(
-          source,
-          "a view must aggregate: select FROM %s and GROUP BY window_start, window_end"
-              .formatted(WindowBinder.SYNTAX));
-    }
+    Objects.requireNonNull(aggregation);
     List<Expression> inputs = new ArrayList<>(recordFilters);
     inputs.addAll(aggregation.getKeys());
     aggregation
@@ -137,6 +141,7 @@ final class ViewBuilder {
             outputs);
     SizeLimit.checkDefinition(source, Expressions.listRoots(view));
     refuseUdfAfterAggregate(source, view);
+    refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
     return view;
   }
@@ -158,6 +163,13 @@ final class ViewBuilder {
       throw new SqlException(
           source,
           "a user-defined function cannot run after the aggregate; call it in WHERE, in GROUP BY or in the argument of an aggregate");
+    }
+  }
+
+  private static void refuseArrivalTimeAfterAggregate(SqlNode source, ViewDefinition view) {
+    if (view.listGroupExpressions().stream().anyMatch(Expressions::dependsOnRecord)) {
+      throw new SqlException(
+          source, "a group has no arrival time; use window_end instead of PROCTIME()");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
@@ -18,10 +19,12 @@ import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 /** Compiles the stored text of a view again, and checks that the text keeps its meaning. */
 record ViewCompiler(UserFunctions userFunctions) {
   /** Returns whether the queries differ at most in white space, comments and keyword case. */
-  static boolean hasSameQuery(ViewDefinition left, ViewDefinition right) {
+  static boolean hasSameQuery(String leftSql, String rightSql) {
     try {
-      return left.sql().equals(right.sql())
-          || parseView(left).getQuery().equalsDeep(parseView(right).getQuery(), Litmus.IGNORE);
+      return leftSql.equals(rightSql)
+          || ScriptParser.parseView(leftSql)
+              .getQuery()
+              .equalsDeep(ScriptParser.parseView(rightSql).getQuery(), Litmus.IGNORE);
     } catch (StackOverflowError e) {
       // Calcite compares a long chain of operators recursively. The new text is always correct.
       return false;
@@ -29,22 +32,39 @@ record ViewCompiler(UserFunctions userFunctions) {
   }
 
   ViewDefinition recompileView(ViewDefinition view, Catalog catalog) {
-    SqlCreateView statement = parseView(view);
+    QueryBinder.BoundQuery query = bindText(view.name(), view.sql(), catalog);
+    if (!query.isPublished()) {
+      throw new SqlException("it would have no aggregate, and so no rows to publish");
+    }
+    return query.toView(view.name(), view.sql()).withIdentity(view.id(), view.sql());
+  }
+
+  NamedQuery recompileQuery(NamedQuery stored, Catalog catalog) {
+    QueryBinder.BoundQuery query = bindText(stored.name(), stored.sql(), catalog);
+    if (query.isPublished()) {
+      throw new SqlException("it would have an aggregate, and so begin to publish rows");
+    }
+    return query.toNamedQuery(stored.name(), stored.sql()).withIdentity(stored.id(), stored.sql());
+  }
+
+  private QueryBinder.BoundQuery bindText(String name, String sql, Catalog catalog) {
+    SqlCreateView statement = ScriptParser.parseView(sql);
     return new QueryBinder(catalog, userFunctions)
-        .bindView(view.name(), view.sql(), statement.getFieldList(), statement.getQuery())
-        .withIdentity(view.id(), view.sql());
+        .bindQuery(name, statement.getFieldList(), statement.getQuery());
   }
 
   /**
    * Refuses columns that were added to {@code bound} and would take over a name that means
-   * something else in the view, such as an alias in GROUP BY.
+   * something else in the view, such as an alias in GROUP BY. Unless {@code readsView}, only the
+   * view's own text can have such a name.
    */
-  void checkAddedColumns(ViewDefinition view, TableDefinition bound, Catalog catalog) {
+  void checkAddedColumns(
+      ViewDefinition view, TableDefinition bound, Catalog catalog, boolean readsView) {
     TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
     Set<String> addedNames = listTopLevelNames(table);
     addedNames.removeAll(listTopLevelNames(bound));
     String text = view.sql().toLowerCase(Locale.ROOT);
-    addedNames.removeIf(name -> !text.contains(name.toLowerCase(Locale.ROOT)));
+    addedNames.removeIf(name -> !readsView && !text.contains(name.toLowerCase(Locale.ROOT)));
     if (addedNames.isEmpty()) {
       return;
     }
@@ -86,12 +106,14 @@ record ViewCompiler(UserFunctions userFunctions) {
   /** The result is not retained, so it has a budget of its own. */
   private ViewDefinition compileAgainst(
       ViewDefinition view, TableDefinition table, Catalog catalog) {
-    Catalog context = new Catalog(catalog.nextId(), List.of(table), List.of(), catalog.functions());
+    Catalog context =
+        new Catalog(
+            catalog.nextId(),
+            List.of(table),
+            catalog.views(),
+            catalog.functions(),
+            catalog.queries());
     return PlanningBudget.run(() -> recompileView(view, context));
-  }
-
-  private static SqlCreateView parseView(ViewDefinition view) {
-    return (SqlCreateView) ScriptParser.parse(view.sql()).getFirst().node();
   }
 
   private static Set<String> listTopLevelNames(TableDefinition table) {

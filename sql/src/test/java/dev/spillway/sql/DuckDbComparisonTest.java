@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.sql.RandomExpressions.Sql;
 import java.io.IOException;
@@ -69,20 +70,38 @@ class DuckDbComparisonTest {
         new LocalPipeline(plan, LocalPipeline.encode(events.getRecords()), random.nextLong());
     for (int index = 0; index < queries.size(); index++) {
       Sql query = queries.get(index);
-      LocalPipeline.Result result = pipeline.finishView(index);
-      assertThat(result.deadLetterCount()).as("seed %d: %s", seed, query.spillway()).isZero();
-      List<String> rows =
-          result.parseRows().stream().map(DuckDbComparisonTest::normalizeRow).sorted().toList();
-      List<String> expectedRows = queryDuckDb(query.duckDb());
-      for (int row = 0; row < Math.min(rows.size(), expectedRows.size()); row++) {
-        assertThat(rows.get(row))
-            .as("seed %d: %s", seed, query.spillway())
-            .isEqualTo(expectedRows.get(row));
-      }
-      assertThat(rows.size())
-          .as("row count, seed %d: %s", seed, query.spillway())
-          .isEqualTo(expectedRows.size());
+      assertSameRows(pipeline.finishView(index), query.duckDb(), seed, query.spillway());
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void viewsOverViewsMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(~seed).nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(100));
+    Sql script = RandomQuery.generateViewChain(random);
+    execute(events.getDuckDbScript());
+    execute(script.duckDb());
+
+    Catalog catalog = Fixtures.applyScript(Fixtures.CATALOG, script.spillway());
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    LocalPipeline pipeline =
+        new LocalPipeline(plan, LocalPipeline.encode(events.getRecords()), random.nextLong());
+    assertSameRows(pipeline.finishView(0), "SELECT * FROM totals", seed, script.spillway());
+    assertSameRows(pipeline.finishView(1), "SELECT * FROM reader", seed, script.spillway());
+  }
+
+  private static void assertSameRows(
+      LocalPipeline.Result result, String duckDbQuery, long seed, String sql)
+      throws SQLException, IOException {
+    assertThat(result.deadLetterCount()).as("seed %d: %s", seed, sql).isZero();
+    List<String> rows =
+        result.parseRows().stream().map(DuckDbComparisonTest::normalizeRow).sorted().toList();
+    List<String> expectedRows = queryDuckDb(duckDbQuery);
+    for (int row = 0; row < Math.min(rows.size(), expectedRows.size()); row++) {
+      assertThat(rows.get(row)).as("seed %d: %s", seed, sql).isEqualTo(expectedRows.get(row));
+    }
+    assertThat(rows.size()).as("row count, seed %d: %s", seed, sql).isEqualTo(expectedRows.size());
   }
 
   private static void execute(String script) throws SQLException {

@@ -50,6 +50,10 @@ final class Fixtures {
     return catalog.getTablePlan(catalog.tables().getFirst());
   }
 
+  static Catalog applyScript(Catalog catalog, String script) {
+    return PLANNER.apply(catalog, expand(script));
+  }
+
   static ViewDefinition planView(String query) {
     return planViews(query).views().getFirst();
   }

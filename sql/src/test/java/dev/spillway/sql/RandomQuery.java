@@ -61,6 +61,35 @@ final class RandomQuery {
     return random.nextInt(3) == 0 ? query.addTopK(grouped) : grouped;
   }
 
+  /**
+   * Returns CREATE VIEW statements: two named queries, {@code totals} over them, and {@code reader}
+   * over {@code totals}.
+   */
+  static Sql generateViewChain(Random random) {
+    RandomExpressions scalars = new RandomExpressions(random, Map.of());
+    RandomQuery query = new RandomQuery(random);
+    Sql grouped = query.printAggregation();
+    String column = query.aggregates.isEmpty() ? "key0" : "value0";
+    String condition =
+        List.of("IS NOT NULL", "IS NULL", "IS NOT DISTINCT FROM " + column).get(random.nextInt(3));
+    Sql filtered = Sql.format("SELECT t.* FROM totals AS t WHERE t." + column + " " + condition);
+    return Sql.format(
+        """
+        CREATE OR REPLACE VIEW selected AS SELECT *, %s AS label2 FROM events WHERE %s;
+        CREATE OR REPLACE VIEW renamed AS SELECT k, e.label2 AS tag, i, b, d, amount, wide, s,
+          %s AS flag, ts, device, items, sizes, labels, document, due%s FROM selected AS e;
+        CREATE OR REPLACE VIEW totals AS %s;
+        CREATE OR REPLACE VIEW reader AS %s""",
+        scalars.generate('S', 1),
+        Sql.format("(%s) IS NOT FALSE", scalars.generate('B', 2)),
+        scalars.generate('B', 1),
+        new Sql(", arrival", ""),
+        new Sql(
+            Fixtures.expand(grouped.spillway()).replace("TABLE events", "TABLE renamed"),
+            grouped.duckDb().replace("FROM events", "FROM renamed")),
+        random.nextBoolean() ? query.addTopK(filtered) : filtered);
+  }
+
   private Sql generateAggregate() {
     Sql filter =
         random.nextInt(3) == 0

@@ -75,7 +75,6 @@ class RefusalTest {
       quoteCharacter = '~',
       textBlock =
           """
-      ^SELECT k FROM events --> a view must aggregate
       SELECT COUNT(*) FROM events GROUP BY ^k --> an aggregation needs a window
       SELECT COUNT(*) FROM $windows GROUP BY ^k --> must include window_start and window_end
       SELECT k + ^i FROM $windows $group, k --> column i must be in GROUP BY

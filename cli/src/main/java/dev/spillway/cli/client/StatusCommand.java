@@ -61,6 +61,7 @@ public final class StatusCommand extends ClientCommand {
     for (JsonNode view : status.path("waiting_views")) {
       getOutput().printf("on node %s: %s%n", view.path("node"), view.path("message").asText());
     }
+    printTable(List.of("NAMED QUERY"), catalog.path("queries"), selectFields("name"));
     printTable(
         List.of("FUNCTION", "METHOD"), catalog.path("functions"), selectFields("name", "method"));
   }

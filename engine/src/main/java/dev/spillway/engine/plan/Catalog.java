@@ -8,19 +8,32 @@ import java.util.Optional;
 /**
  * Every definition of a cluster, in order of creation. Table and view names are case-sensitive.
  *
- * @param nextId ids start at 1, are unique over tables and views, and are never reused
+ * @param nextId ids start at 1, are unique over tables, views and queries, and are never reused
+ * @param views the views that publish rows
+ * @param queries the views that only other views read
  */
 public record Catalog(
     int nextId,
     List<TableDefinition> tables,
     List<ViewDefinition> views,
-    List<FunctionDefinition> functions) {
+    List<FunctionDefinition> functions,
+    List<NamedQuery> queries) {
   public static final Catalog EMPTY = new Catalog(1, List.of(), List.of(), List.of());
 
   public Catalog {
     tables = List.copyOf(tables);
     views = List.copyOf(views);
     functions = List.copyOf(functions);
+    queries = List.copyOf(queries);
+  }
+
+  /** Creates a catalog without named queries. */
+  public Catalog(
+      int nextId,
+      List<TableDefinition> tables,
+      List<ViewDefinition> views,
+      List<FunctionDefinition> functions) {
+    this(nextId, tables, views, functions, List.of());
   }
 
   public Optional<TableDefinition> findTable(String name) {
@@ -44,6 +57,15 @@ public record Catalog(
     return views.stream().filter(view -> view.id() == id).findFirst();
   }
 
+  public Optional<NamedQuery> findQuery(String name) {
+    return queries.stream().filter(query -> query.name().equals(name)).findFirst();
+  }
+
+  /** Returns the CREATE VIEW statement of a view or a named query. */
+  public Optional<String> findViewSql(String name) {
+    return findView(name).map(ViewDefinition::sql).or(() -> findQuery(name).map(NamedQuery::sql));
+  }
+
   /** Function names are case-insensitive. */
   public Optional<FunctionDefinition> findFunction(String name) {
     return functions.stream().filter(entry -> entry.name().equalsIgnoreCase(name)).findFirst();
@@ -61,6 +83,7 @@ public record Catalog(
     writer.writeList(tables, TableDefinition::writeTo);
     writer.writeList(views, ViewDefinition::writeTo);
     writer.writeList(functions, FunctionDefinition::writeTo);
+    writer.writeList(queries, NamedQuery::writeTo);
   }
 
   public static Catalog readFrom(WireReader reader) {
@@ -72,6 +95,7 @@ public record Catalog(
         reader.readVarInt(),
         reader.readList(TableDefinition::readFrom),
         reader.readList(ViewDefinition::readFrom),
-        reader.readList(FunctionDefinition::readFrom));
+        reader.readList(FunctionDefinition::readFrom),
+        reader.getVersion() > 3 ? reader.readList(NamedQuery::readFrom) : List.of());
   }
 }

@@ -3,12 +3,14 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -17,29 +19,37 @@ import java.util.stream.Stream;
  * A catalog as its difference from the previous one, so that a log entry does not grow with the
  * catalog.
  *
- * @param changed the new catalog without the tables and views of {@code keptIds}
- * @param keptIds the tables and views that stay as they are
+ * @param changed the new catalog without the definitions of {@code keptIds}
+ * @param keptIds the tables, views and named queries that stay as they are
  */
 public record CatalogChange(Catalog changed, List<Integer> keptIds) {
   public static CatalogChange between(Catalog base, Catalog next) {
     List<Integer> keptIds = new ArrayList<>();
-    List<TableDefinition> tables = new ArrayList<>();
-    List<ViewDefinition> views = new ArrayList<>();
-    for (TableDefinition table : next.tables()) {
-      if (base.findTable(table.id()).equals(Optional.of(table))) {
-        keptIds.add(table.id());
+    Catalog changed =
+        new Catalog(
+            next.nextId(),
+            listChanged(base.tables(), next.tables(), TableDefinition::id, keptIds),
+            listChanged(base.views(), next.views(), ViewDefinition::id, keptIds),
+            next.functions(),
+            listChanged(base.queries(), next.queries(), NamedQuery::id, keptIds));
+    return new CatalogChange(changed, keptIds);
+  }
+
+  /** Returns the definitions that {@code base} lacks, and adds the others to {@code keptIds}. */
+  private static <T> List<T> listChanged(
+      List<T> base, List<T> next, ToIntFunction<T> getId, List<Integer> keptIds) {
+    Map<Integer, T> baseById = new HashMap<>();
+    base.forEach(definition -> baseById.put(getId.applyAsInt(definition), definition));
+    List<T> changed = new ArrayList<>();
+    for (T definition : next) {
+      int id = getId.applyAsInt(definition);
+      if (definition.equals(baseById.get(id))) {
+        keptIds.add(id);
       } else {
-        tables.add(table);
+        changed.add(definition);
       }
     }
-    for (ViewDefinition view : next.views()) {
-      if (base.findView(view.id()).equals(Optional.of(view))) {
-        keptIds.add(view.id());
-      } else {
-        views.add(view);
-      }
-    }
-    return new CatalogChange(new Catalog(next.nextId(), tables, views, next.functions()), keptIds);
+    return changed;
   }
 
   public Catalog applyTo(Catalog base) {
@@ -47,7 +57,8 @@ public record CatalogChange(Catalog changed, List<Integer> keptIds) {
         changed.nextId(),
         mergeDefinitions(base.tables(), changed.tables(), TableDefinition::id),
         mergeDefinitions(base.views(), changed.views(), ViewDefinition::id),
-        changed.functions());
+        changed.functions(),
+        mergeDefinitions(base.queries(), changed.queries(), NamedQuery::id));
   }
 
   private <T> List<T> mergeDefinitions(List<T> base, List<T> added, ToIntFunction<T> getId) {

@@ -2,6 +2,7 @@ package dev.spillway.server.catalog;
 
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TableDefinition;
@@ -79,6 +80,10 @@ public record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
               PlanSize.countNodes(view),
               PlanSize.measureEncoding(view::writeTo),
               VIEW_ENCODING_COUNT);
+    }
+    for (NamedQuery query : catalog.queries()) {
+      byteCount +=
+          estimateBytes(query.columns().size(), PlanSize.measureEncoding(query::writeTo), 1);
     }
     return byteCount;
   }

@@ -271,6 +271,7 @@ public final class CatalogService implements LogListener {
   private static boolean containsDefinitions(Catalog catalog, Catalog other) {
     return catalog.tables().containsAll(other.tables())
         && catalog.views().containsAll(other.views())
+        && catalog.queries().containsAll(other.queries())
         && catalog.functions().containsAll(other.functions());
   }
 

@@ -59,7 +59,8 @@ public final class PlanRefresh {
         stored.nextId(),
         tables,
         stored.views().stream().map(view -> refreshView(view, context, planner)).toList(),
-        stored.functions());
+        stored.functions(),
+        stored.queries());
   }
 
   /** Returns {@code sql}, and then the text for what release 0.1.0 read in it, if that differs. */

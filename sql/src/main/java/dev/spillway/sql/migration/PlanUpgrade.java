@@ -54,7 +54,8 @@ public final class PlanUpgrade {
         catalog.nextId(),
         catalog.tables().stream().map(table -> new PlanUpgrade().upgradeTable(table)).toList(),
         catalog.views().stream().map(view -> new PlanUpgrade().upgradeView(view)).toList(),
-        catalog.functions());
+        catalog.functions(),
+        catalog.queries());
   }
 
   private TableDefinition upgradeTable(TableDefinition table) {

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.DiscardedWindows;
@@ -38,6 +39,12 @@ final class CatalogJson {
                 .filter(view -> user.canDescribe(view.name()))
                 .map(view -> describeView(cluster, view))
                 .toList());
+    json.putArray("queries")
+        .addAll(
+            catalog.queries().stream()
+                .filter(query -> user.canDescribe(query.name()))
+                .map(CatalogJson::describeQuery)
+                .toList());
     ArrayNode functions = json.putArray("functions");
     for (FunctionDefinition function :
         user.hasRight(Right.READ) ? catalog.functions() : List.<FunctionDefinition>of()) {
@@ -58,8 +65,17 @@ final class CatalogJson {
             .put("name", table.name())
             .put("delivery", table.atLeastOnce() ? "at-least-once" : "exactly-once")
             .put("sql", table.sql());
+    return addColumns(json, table.columns());
+  }
+
+  private static ObjectNode describeQuery(NamedQuery query) {
+    return addColumns(
+        Json.createObject().put("name", query.name()).put("sql", query.sql()), query.columns());
+  }
+
+  private static ObjectNode addColumns(ObjectNode json, List<Column> definitions) {
     ArrayNode columns = json.putArray("columns");
-    for (Column column : table.columns()) {
+    for (Column column : definitions) {
       columns.addObject().put("name", column.getName()).put("type", column.type().toString());
     }
     return json;
@@ -107,6 +123,9 @@ final class CatalogJson {
         }
       }
     }
+    before.queries().stream()
+        .filter(query -> after.findQuery(query.name()).isEmpty())
+        .forEach(query -> addChange(changes, "dropped", "query", query.name()));
     before.tables().stream()
         .filter(table -> after.findTable(table.id()).isEmpty())
         .forEach(table -> addChange(changes, "dropped", "table", table.name()));
@@ -116,6 +135,7 @@ final class CatalogJson {
     addCreations(
         changes, "function", after.functions(), FunctionDefinition::name, before::findFunction);
     addCreations(changes, "table", after.tables(), TableDefinition::name, before::findTable);
+    addCreations(changes, "query", after.queries(), NamedQuery::name, before::findQuery);
     addCreations(changes, "view", after.views(), ViewDefinition::name, before::findView);
   }
 

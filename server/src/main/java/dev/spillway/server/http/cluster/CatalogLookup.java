@@ -58,6 +58,15 @@ public final class CatalogLookup {
   public static ViewDefinition getView(ClusterView cluster, Request request) {
     String name = request.getPathParameter();
     checkServing(cluster);
+    if (cluster.catalog().findQuery(name).isPresent() && request.getUser().canDescribe(name)) {
+      throw new ApiException(
+          404,
+          "unknown_view",
+          "view '"
+              + name
+              + "' has no aggregate, so it is a named query that publishes nothing;"
+              + " read it in a view with a window and GROUP BY");
+    }
     return cluster
         .catalog()
         .findView(name)

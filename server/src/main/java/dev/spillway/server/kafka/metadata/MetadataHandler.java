@@ -88,6 +88,9 @@ public final class MetadataHandler implements ApiHandler {
             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     if (!byId && !user.canDescribe(requested.name())) {
       error = Errors.TOPIC_AUTHORIZATION_FAILED;
+    } else if (!byId && metadata.view().catalog().findQuery(requested.name()).isPresent()) {
+      // A client would wait for an unknown topic to appear, and a named query never has one.
+      error = Errors.INVALID_TOPIC_EXCEPTION;
     }
     return new MetadataResponseTopic()
         .setErrorCode(error.code())
