@@ -349,8 +349,12 @@ final class CatalogEditor {
       SqlCreateFunction statement, boolean mayReplace, boolean keepsExisting) {
     String name = getSimpleName(statement).toLowerCase(Locale.ROOT);
     String upperName = name.toUpperCase(Locale.ROOT);
-    if (BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName)) {
-      throw new SqlException(statement.getName(), upperName + " is a built-in function");
+    boolean isBuiltin =
+        BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName);
+    // A function that is older than the built-in one of its name can still be replaced.
+    if (isBuiltin && initial.findFunction(name).isEmpty()) {
+      throw new SqlException(
+          statement.getName(), upperName + " is a built-in function; choose another name");
     }
     createdFunctionNames.add(name);
     Optional<FunctionDefinition> existing = getCatalog().findFunction(name);

@@ -20,7 +20,6 @@ import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -181,7 +180,7 @@ final class ExpressionBinder {
           throw new SqlException(
               call, "OVER is supported only as ROW_NUMBER() in the SELECT list or in QUALIFY");
       default -> {
-        Expression timeCall = bindTimeCall(call);
+        Expression timeCall = new TimeUnitBinder(this).tryBindCall(call);
         yield timeCall != null ? timeCall : bindFunction(call);
       }
     };
@@ -307,39 +306,6 @@ final class ExpressionBinder {
     return result;
   }
 
-  /** Binds the calls that have an interval or a time unit as an operand; null for others. */
-  private @Nullable Expression bindTimeCall(SqlCall call) {
-    String name = getName(call);
-    List<SqlNode> operands = call.getOperandList();
-    if (name.equals("TIMESTAMPDIFF") && operands.size() == 3) {
-      return TimeFunctions.lowerDifference(
-          Literals.getUnitMillis(operands.getFirst()), bindArguments(name, operands.subList(1, 3)));
-    }
-    if (operands.size() != 2) {
-      return null;
-    }
-    SqlNode first = operands.getFirst();
-    SqlNode second = operands.getLast();
-    if (name.equals("EXTRACT") && first instanceof SqlIntervalQualifier unit) {
-      String unitName = Objects.requireNonNullElse(unit.timeFrameName, unit.getStartUnit().name());
-      return TimeFunctions.lowerExtract(unitName, bindArguments(name, List.of(second)));
-    }
-    if (name.equals("FLOOR") && second instanceof SqlIntervalQualifier) {
-      return TimeFunctions.floor(bindTime(name, first), Literals.getUnitMillis(second));
-    }
-    if ((name.equals("+") || name.equals("-")) && Literals.isInterval(second)) {
-      long millis = Literals.getIntervalMillis(second);
-      return TimeFunctions.addMillis(bindTime(name, first), name.equals("+") ? millis : -millis);
-    }
-    return null;
-  }
-
-  /** Binds a DATE or a TIMESTAMP. */
-  private Expression bindTime(String name, SqlNode node) {
-    Arguments time = bindArguments(name, List.of(node));
-    return time.get(0, time.hasKind(TypeKind.DATE) ? DataType.DATE : DataType.TIMESTAMP);
-  }
-
   private Expression bindFunction(SqlCall call) {
     if (Aggregation.isAggregate(call)) {
       throw new SqlException(
@@ -369,6 +335,9 @@ final class ExpressionBinder {
           UNSUPPORTED_AGGREGATES.contains(name)
               ? "aggregate " + name + " is not supported; use COUNT, SUM, MIN, MAX or AVG"
               : "function or operator " + name + " is unknown or not supported");
+    }
+    if (name.equals("UNIX_TIMESTAMP") && call.operandCount() == 0) {
+      BuiltinFunctions.checkDeterministic(call, name);
     }
     BuiltinFunctions.checkArity(call, builtin.minArity(), builtin.maxArity());
     return Expressions.negateIf(

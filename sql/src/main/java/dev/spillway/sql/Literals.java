@@ -7,12 +7,9 @@ import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
-import java.util.Set;
-import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlIntervalLiteral;
-import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -21,9 +18,6 @@ import org.apache.calcite.sql.SqlUnknownLiteral;
 
 /** Converts literals of the syntax tree to values. */
 final class Literals {
-  private static final Set<TimeUnit> FIXED_LENGTH_UNITS =
-      Set.of(TimeUnit.DAY, TimeUnit.HOUR, TimeUnit.MINUTE, TimeUnit.SECOND, TimeUnit.MILLISECOND);
-
   private Literals() {}
 
   static Literal bind(SqlLiteral literal) {
@@ -43,7 +37,12 @@ final class Literals {
     return switch (literal.getTypeName()) {
       case NULL -> Expressions.UNTYPED_NULL;
       case BOOLEAN -> new Literal(DataType.BOOLEAN, literal.getValue());
-      default -> throw new SqlException(literal, "literal " + literal + " is not supported here");
+      default ->
+          throw new SqlException(
+              literal,
+              isInterval(literal)
+                  ? "an interval can only be added to or subtracted from a time; for a computed one, use TIMESTAMPADD(unit, count, time)"
+                  : "literal " + literal + " is not supported here");
     };
   }
 
@@ -63,36 +62,44 @@ final class Literals {
 
   /** Returns the length of {@code INTERVAL 'n' unit} or {@code INTERVAL n unit}. */
   static long getIntervalMillis(SqlNode node) {
-    try {
-      if (node instanceof SqlIntervalLiteral literal) {
-        var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
-        long unitMillis = getUnitMillis(interval.getIntervalQualifier());
-        return Decimals.parse(interval.getIntervalLiteral().strip())
-            .multiply(BigDecimal.valueOf(unitMillis * interval.getSign()))
-            .longValueExact();
-      }
-      if (node instanceof SqlCall call
-          && isInterval(call)
-          && call.operand(0) instanceof SqlNumericLiteral count) {
-        return count
-            .getValueAs(BigDecimal.class)
-            .multiply(BigDecimal.valueOf(getUnitMillis(call.operand(1))))
-            .longValueExact();
-      }
-    } catch (DataException | ArithmeticException e) {
-      throw new SqlException(node, "the interval must be a whole number of milliseconds");
+    if (getIntervalUnit(node).isInMonths()) {
+      throw new SqlException(node, "months and years have no fixed length; use DAY");
+    }
+    return getIntervalLength(node);
+  }
+
+  static IntervalUnit getIntervalUnit(SqlNode node) {
+    if (node instanceof SqlIntervalLiteral literal) {
+      return IntervalUnit.of(
+          literal.getValueAs(SqlIntervalLiteral.IntervalValue.class).getIntervalQualifier());
+    }
+    if (node instanceof SqlCall call
+        && isInterval(call)
+        && call.operand(0) instanceof SqlNumericLiteral) {
+      return IntervalUnit.of(call.operand(1));
     }
     throw new SqlException(node, "expected a constant interval, such as INTERVAL '1' SECOND");
   }
 
-  static long getUnitMillis(SqlNode node) {
-    if (node instanceof SqlIntervalQualifier unit
-        && unit.timeFrameName == null
-        && unit.getEndUnit() == null
-        && FIXED_LENGTH_UNITS.contains(unit.getStartUnit())) {
-      return unit.getStartUnit().multiplier.longValueExact();
+  /** Returns the length in months if its unit is measured in them, and otherwise in milliseconds. */
+  static long getIntervalLength(SqlNode node) {
+    IntervalUnit unit = getIntervalUnit(node);
+    try {
+      return getIntervalCount(node).multiply(BigDecimal.valueOf(unit.length)).longValueExact();
+    } catch (DataException | ArithmeticException e) {
+      throw new SqlException(
+          node,
+          "the interval must be a whole number of " + (unit.isInMonths() ? "months" : "milliseconds"));
     }
-    throw new SqlException(node, "the time unit must be DAY, HOUR, MINUTE or SECOND");
+  }
+
+  private static BigDecimal getIntervalCount(SqlNode node) {
+    if (node instanceof SqlIntervalLiteral literal) {
+      var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+      return Decimals.parse(interval.getIntervalLiteral().strip())
+          .multiply(BigDecimal.valueOf(interval.getSign()));
+    }
+    return ((SqlCall) node).<SqlLiteral>operand(0).getValueAs(BigDecimal.class);
   }
 
   private static Literal bindNumber(SqlNumericLiteral literal) {

@@ -9,27 +9,28 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.vector.Timestamps;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoField;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** Date and timestamp functions, lowered to integer arithmetic on epoch milliseconds. */
 public final class TimeFunctions {
-  private static final Map<String, ChronoField> FIELDS =
-      Map.of(
-          "YEAR", ChronoField.YEAR,
-          "MONTH", ChronoField.MONTH_OF_YEAR,
-          "DAY", ChronoField.DAY_OF_MONTH,
-          "DOY", ChronoField.DAY_OF_YEAR,
-          "ISODOW", ChronoField.DAY_OF_WEEK,
-          "HOUR", ChronoField.HOUR_OF_DAY,
-          "MINUTE", ChronoField.MINUTE_OF_HOUR,
-          "SECOND", ChronoField.SECOND_OF_MINUTE,
-          "EPOCH", ChronoField.INSTANT_SECONDS);
-
-  private static final int MAX_PATTERN_LENGTH = 256;
+  /** By unit of EXTRACT, the field of {@link ScalarFunction#EXTRACT}. */
+  private static final Map<String, String> FIELDS =
+      Map.ofEntries(
+          Map.entry("YEAR", "YEAR"),
+          Map.entry("ISOYEAR", "WEEK_BASED_YEAR"),
+          Map.entry("QUARTER", "QUARTER_OF_YEAR"),
+          Map.entry("MONTH", "MONTH_OF_YEAR"),
+          Map.entry("WEEK", "WEEK_OF_WEEK_BASED_YEAR"),
+          Map.entry("DAY", "DAY_OF_MONTH"),
+          Map.entry("DOY", "DAY_OF_YEAR"),
+          Map.entry("DOW", "DAY_OF_WEEK"),
+          Map.entry("ISODOW", "DAY_OF_WEEK"),
+          Map.entry("HOUR", "HOUR_OF_DAY"),
+          Map.entry("MINUTE", "MINUTE_OF_HOUR"),
+          Map.entry("SECOND", "SECOND_OF_MINUTE"),
+          Map.entry("MILLISECOND", "MILLI_OF_SECOND"),
+          Map.entry("EPOCH", "INSTANT_SECONDS"));
 
   /** Past the year 9999 in any unit down to milliseconds, and a BIGINT when multiplied by 1,000. */
   private static final long MAX_EPOCH_MAGNITUDE = 1_000_000_000_000_000L;
@@ -38,36 +39,37 @@ public final class TimeFunctions {
 
   static void register(BuiltinFunctions functions) {
     functions.add("PROCTIME", 0, 0, arguments -> Variable.ARRIVAL_TIME);
-    functions.add("TO_TIMESTAMP_LTZ", 1, 2, TimeFunctions::lowerFromEpoch);
-    functions.add("TO_TIMESTAMP", 1, 1, arguments -> tryCastToTimestamp(arguments.getString(0)));
-    functions.add(
-        "TO_DATE",
-        1,
-        1,
-        arguments ->
-            Expressions.call(DataType.DATE, ScalarFunction.TRY_CAST, arguments.getString(0)));
-    functions.add("DATE_FORMAT", 2, 2, TimeFunctions::lowerFormat);
-    for (String unit : List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND")) {
-      functions.add(
-          unit.equals("DAY") ? "DAYOFMONTH" : unit,
-          1,
-          1,
-          arguments -> lowerExtract(unit, arguments));
+    functions.add("TO_TIMESTAMP_LTZ", 1, 3, TimeFunctions::lowerToInstant);
+    for (String unit : List.of("YEAR", "QUARTER", "MONTH", "WEEK", "HOUR", "MINUTE", "SECOND")) {
+      functions.add(unit, 1, 1, arguments -> lowerExtract(unit, arguments));
     }
+    functions.add("DAYOFYEAR", 1, 1, arguments -> lowerExtract("DOY", arguments));
+    functions.add("DAYOFMONTH", 1, 1, arguments -> lowerExtract("DAY", arguments));
+    functions.add("DAYOFWEEK", 1, 1, arguments -> lowerExtract("DOW", arguments));
   }
 
-  static Expression lowerExtract(String unit, Arguments timestamp) {
-    ChronoField field = FIELDS.get(unit.toUpperCase(Locale.ROOT));
+  static Expression lowerExtract(String unit, Arguments arguments) {
+    String field = FIELDS.get(unit);
     if (field == null) {
-      throw timestamp.createError(
+      throw arguments.createError(
           0,
           "EXTRACT does not support %s; use one of %s"
               .formatted(unit, FIELDS.keySet().stream().sorted().toList()));
     }
+    Expression time = arguments.get(0, DataType.TIMESTAMP);
+    return unit.equals("DOW") ? extractDayOfWeek(time) : extractField(field, time);
+  }
+
+  static Expression extractField(String field, Expression time) {
     return callBigint(
-        ScalarFunction.EXTRACT,
-        Expressions.createString(field.name()),
-        timestamp.get(0, DataType.TIMESTAMP));
+        ScalarFunction.EXTRACT, Expressions.createString(field), cast(time, DataType.TIMESTAMP));
+  }
+
+  /** Counts from 1 on Sunday, as Flink does. */
+  static Expression extractDayOfWeek(Expression time) {
+    Expression daysSinceSunday =
+        callBigint(ScalarFunction.MODULO, extractField("DAY_OF_WEEK", time), createBigint(7));
+    return callBigint(ScalarFunction.ADD, daysSinceSunday, createBigint(1));
   }
 
   /** A DATE stays one if {@code millis} is a number of days. */
@@ -95,46 +97,22 @@ public final class TimeFunctions {
     return callBigint(ScalarFunction.SUBTRACT, number, remainder);
   }
 
-  /** Lowers {@code TIMESTAMPDIFF(unit, start, end)}; the arguments are (start, end). */
-  static Expression lowerDifference(long unitMillis, Arguments arguments) {
-    Expression difference =
-        callBigint(
-            ScalarFunction.SUBTRACT,
-            toMillis(arguments.get(1, DataType.TIMESTAMP)),
-            toMillis(arguments.get(0, DataType.TIMESTAMP)));
-    return callBigint(ScalarFunction.DIVIDE, difference, createBigint(unitMillis));
-  }
-
-  private static Expression toMillis(Expression time) {
+  static Expression toMillis(Expression time) {
     return cast(cast(time, DataType.TIMESTAMP), DataType.BIGINT);
   }
 
-  private static Expression lowerFormat(Arguments arguments) {
-    String pattern = arguments.getStringLiteral(1);
-    // MySQL's '%Y-%m-%d' is also a valid Java pattern, with another meaning.
-    if (pattern.length() > MAX_PATTERN_LENGTH || pattern.contains("%")) {
-      throw arguments.createError(
-          1,
-          "expected a Java pattern such as 'yyyy-MM-dd HH:mm', without %%, of at most %d characters"
-              .formatted(MAX_PATTERN_LENGTH));
+  /** Lowers a call with the arguments (epoch [, precision]) or (text [, pattern [, zone]]). */
+  private static Expression lowerToInstant(Arguments arguments) {
+    if (arguments.size() == 3 || arguments.values().getFirst().type().equals(DataType.STRING)) {
+      return TimeTextFunctions.lowerToTimestamp(arguments);
     }
-    try {
-      var _ = DateTimeFormatter.ofPattern(pattern, Locale.US);
-    } catch (IllegalArgumentException | IllegalStateException e) {
-      throw arguments.createError(1, "invalid pattern '" + pattern + "': " + e.getMessage());
-    }
-    Expression value = arguments.getValue(0);
-    return Expressions.callString(
-        ScalarFunction.DATE_FORMAT,
-        value.type().equals(DataType.STRING)
-            ? tryCastToTimestamp(value)
-            : arguments.get(0, DataType.TIMESTAMP),
-        Expressions.createString(pattern));
+    long precision = arguments.size() == 1 ? 3 : arguments.getIntegerLiteral(1, 0, 9);
+    return convertEpoch(arguments.getBigint(0), precision);
   }
 
-  private static Expression lowerFromEpoch(Arguments arguments) {
-    long precision = arguments.size() == 1 ? 3 : arguments.getIntegerLiteral(1, 0, 9);
-    Expression millis = arguments.getBigint(0);
+  /** Returns the TIMESTAMP of {@code epoch}, a BIGINT in units of 10^-precision seconds. */
+  static Expression convertEpoch(Expression epoch, long precision) {
+    Expression millis = epoch;
     if (precision > 3) {
       long unitCount = Math.powExact(10L, (int) precision - 3);
       millis =

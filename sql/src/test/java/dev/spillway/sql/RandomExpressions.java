@@ -95,6 +95,9 @@ final class RandomExpressions {
           CAST({B} AS INT) => {0}::BIGINT;
           CAST({D} AS BIGINT) => TRUNC({0})::BIGINT; CAST({F} AS BIGINT) => TRUNC({0})::BIGINT;
           TRY_CAST(s AS BIGINT); ROUND({I}, -1); EXTRACT(YEAR FROM {T}); EXTRACT(DOY FROM {T});
+          DAYOFWEEK({T}) => DAYOFWEEK({0}) + 1; DAYOFYEAR({C}); WEEK({T}); QUARTER({T});
+          EXTRACT(ISOYEAR FROM {C}); EXTRACT(MILLISECOND FROM {T}) => MILLISECOND({0}) % 1000;
+          UNIX_TIMESTAMP(DATE_FORMAT(ts, 'dd.MM.yyyy'), 'dd.MM.yyyy') / 86400 => (ts::DATE - DATE '1970-01-01')::BIGINT;
           HOUR({T}); SECOND({T}); YEAR({C}); EXTRACT(DOY FROM {C});
           TIMESTAMPDIFF(DAY, {C}, due) % 1000 => (due - {0}) % 1000::BIGINT;
           sizes[ABS({I}) % 4 + 1]; items[2].quantity;
@@ -130,6 +133,8 @@ final class RandomExpressions {
           JSON_VALUE(document, '$.list[1]') => document ->> '$.list[1]';
           DATE_FORMAT({T}, 'yyyy-MM-dd HH:mm EEE') => STRFTIME({0}, '%Y-%m-%d %H:%M %a');
           CAST({C} AS STRING); DATE_FORMAT({C}, 'dd.MM.yyyy HH') => STRFTIME({0}, '%d.%m.%Y %H');
+          FROM_UNIXTIME({I} * 86401) => STRFTIME(EPOCH_MS({0}::BIGINT * 86401000), '%Y-%m-%d %H:%M:%S');
+          CONVERT_TZ(CAST(ts AS STRING), 'GMT+08:00', 'UTC') => STRFTIME(ts - INTERVAL 8 HOUR, '%Y-%m-%d %H:%M:%S');
           CAST(amount AS STRING); CAST(wide AS STRING);
           LEFT({S}, {E}) => LEFT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
           RIGHT({S}, {E}) => RIGHT({0}, IF({1} < 0, 0, IF({1} > 9999, 9999, {1})));
@@ -157,12 +162,19 @@ final class RandomExpressions {
           """
           {T} + INTERVAL '90' MINUTE; {T} - INTERVAL '1' DAY;
           TO_TIMESTAMP_LTZ(ABS({E}), 0) => EPOCH_MS(IF(ABS({0}) < 253402300800, ABS({0}), NULL)::BIGINT * 1000);
+          {T} + INTERVAL '13' MONTH; INTERVAL '1' YEAR + {T}; TIMESTAMPADD(WEEK, {I} % 9, {T}) => {1} + TO_DAYS((7 * ({0} % 9))::INT);
+          TIMESTAMPADD(QUARTER, {I} % 9, {T}) => {1} + TO_MONTHS((3 * ({0} % 9))::INT);
+          FLOOR({T} TO MONTH) => DATE_TRUNC('month', {0})::TIMESTAMP; FLOOR({T} TO QUARTER) => DATE_TRUNC('quarter', {0})::TIMESTAMP;
+          CEIL({T} TO MINUTE) => DATE_TRUNC('minute', {0} + INTERVAL 59999 MILLISECOND);
+          TO_TIMESTAMP(DATE_FORMAT(ts, 'HH:mm d/M/yyyy'), 'HH:mm d/M/yyyy') => DATE_TRUNC('minute', ts);
           CAST({C} AS TIMESTAMP); COALESCE({C}, {T}); {C} + INTERVAL '5' HOUR;
           TO_TIMESTAMP_LTZ(ABS({I}) * 777, 6) => EPOCH_MS(ABS({0}) * 777 // 1000);
           FLOOR({T} TO HOUR) => DATE_TRUNC('hour', {0}); TO_TIMESTAMP_LTZ({I}, 3) => EPOCH_MS({0})""",
           'C',
           """
           CAST({T} AS DATE); {C} - INTERVAL '31' DAY => {0} - 31; FLOOR({C} TO DAY) => {0};
+          {C} - INTERVAL '1' MONTH => ({0} - INTERVAL 1 MONTH)::DATE; FLOOR({C} TO YEAR) => DATE_TRUNC('year', {0})::DATE;
+          FLOOR({C} TO WEEK) => {0} - DAYOFWEEK({0})::INT; TO_DATE(DATE_FORMAT(due, 'yyyyMMdd'), 'yyyyMMdd') => due;
           TO_DATE(s) => TRY_CAST(s AS DATE); CAST(CAST(due AS STRING) AS DATE)""");
 
   /** The same text in both dialects. */

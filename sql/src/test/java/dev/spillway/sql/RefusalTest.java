@@ -56,6 +56,12 @@ class RefusalTest {
       REGEXP_REPLACE(s, 'a', ^'$5') = 'a' --> invalid replacement '$5'
       REGEXP(s, ^'(((a{100}){100}){100}){100}') --> instructions; the limit is 2500
       REGEXP(s, ^'(a{100}){100}') --> instructions; the limit is 2500
+      CONVERT_TZ(s, 'UTC', ^'Europe/Olso') = s --> unknown time zone 'Europe/Olso'
+      CONVERT_TZ(^ts, 'UTC', 'UTC') = s --> CAST(... AS STRING)
+      UNIX_TIMESTAMP(^ts) > 0 --> EXTRACT(EPOCH FROM
+      ^UNIX_TIMESTAMP() > 0 --> not deterministic
+      FROM_UNIXTIME(i, ^'yyyy-qq') = s --> Illegal pattern character 'q'
+      ts + i * ^INTERVAL '1' DAY > ts --> use TIMESTAMPADD
       ts > ^'yesterday' --> is not a timestamp
       i IN (^SELECT 1) --> a subquery is supported only in FROM
       addLength(^d, s) > 1 --> argument 1 of ADDLENGTH must be INT, but is DOUBLE

@@ -113,6 +113,27 @@ class ScalarExpressionTest {
       CHAR_LENGTH(REGEXP_REPLACE(LPAD(s, 100000, 'a '), ' +', '')) --> 50003
       ts < '1970-01-01T01:00:00+01:00' --> true
       EXTRACT(EPOCH FROM ts) --> -2
+      DAYOFWEEK(DATE '2027-01-10') * 10 + EXTRACT(DOW FROM ts) --> 14
+      FLOOR(ts TO WEEK) --> "1969-12-28T00:00:00Z"
+      DATE '2020-01-31' + INTERVAL '1' MONTH --> "2020-02-29"
+      TIMESTAMPADD(HOUR, 25, DATE '2020-02-28') --> "2020-02-29T01:00:00Z"
+      TIMESTAMPDIFF(MONTH, DATE '2021-01-31', DATE '2021-02-28') --> 1
+      TIMESTAMPDIFF(YEAR, TIMESTAMP '1970-12-31 23:59:58', ts) --> 0
+      TIMESTAMPDIFF(QUARTER, DATE '1971-01-01', ts) --> -4
+      CONVERT_TZ('2027-01-05 23:30:00', 'UTC', 'Europe/Oslo') --> "2027-01-06 00:30:00"
+      CONVERT_TZ('2027-07-05 22:30:00.5', 'PST', COALESCE(tag, 'Europe/Oslo')) --> "2027-07-06 07:30:00"
+      CONVERT_TZ(s, 'UTC', 'GMT+8') --> null
+      FROM_UNIXTIME(44.9) --> "1970-01-01 00:00:44"
+      FROM_UNIXTIME(0, 'yy u a') --> "70 4 AM"
+      FROM_UNIXTIME(b) --> null
+      UNIX_TIMESTAMP('1970-01-01 08:00:01.001 +0800', 'yyyy-MM-dd HH:mm:ss.SSS X') --> 1
+      UNIX_TIMESTAMP(s) --> -9223372036854775808
+      UNIX_TIMESTAMP(tag) --> null
+      TO_DATE('31.12.49', 'dd.MM.yy') --> "2049-12-31"
+      TO_TIMESTAMP('2020/02', 'yyyy/MM') --> "2020-02-01T00:00:00Z"
+      TO_TIMESTAMP(' 1999-9-10 5:20:10.5', 'yyyy/MM') --> "1999-09-10T05:20:10.500Z"
+      TO_TIMESTAMP('2020/13', 'yyyy/MM') --> null
+      TO_TIMESTAMP_LTZ('2023-01-01 00:00', 'yyyy-MM-dd HH:mm', 'Asia/Shanghai') --> "2022-12-31T16:00:00Z"
       TIMESTAMPDIFF(SECOND, ts, TO_TIMESTAMP_LTZ(10, 0)) --> 11
       CASE WHEN i = i THEN 1 ELSE i / (i - i) END --> 1
       flag OR i / (i - i) = 1 --> true

@@ -13,7 +13,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoField;
 import java.util.Locale;
 
 /** Conversions between types. */
@@ -63,14 +62,6 @@ final class Casts {
         result.setNull(row);
       }
     };
-  }
-
-  static RowFunction bindExtract(String fieldName, ValueVector timestamp, ValueVector result) {
-    ChronoField field = ChronoField.valueOf(fieldName);
-    return row ->
-        result.setLong(
-            row,
-            Instant.ofEpochMilli(timestamp.values[row]).atOffset(ZoneOffset.UTC).getLong(field));
   }
 
   static RowFunction bindTimestampFormat(

@@ -231,7 +231,12 @@ public final class ExpressionCompiler {
       case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
       case CAST -> Casts.bindCast(first, result);
       case TRY_CAST -> Casts.bindTryCast(first, result);
-      case EXTRACT -> Casts.bindExtract(first.getString(0), arguments[1], result);
+      case EXTRACT -> CalendarFunctions.bindExtract(first.getString(0), arguments[1], result);
+      case ADD_MONTHS -> CalendarFunctions.bindAddMonths(first, arguments[1], result);
+      case MONTH_DIFFERENCE -> CalendarFunctions.bindMonthDifference(first, arguments[1], result);
+      case PARSE_TIMESTAMP -> new TimePatternFunctions(arguments, result).bindParse();
+      case SIMPLE_DATE_PARSE -> new TimePatternFunctions(arguments, result).bindSimpleParse();
+      case SIMPLE_DATE_FORMAT -> new TimePatternFunctions(arguments, result).bindSimpleFormat();
       case DATE_FORMAT -> Casts.bindTimestampFormat(arguments[1].getString(0), first, result);
       case ITEM, CARDINALITY, ARRAY_CONTAINS, JSON_VALUE ->
           JsonFunctions.bind(function, arguments, result);

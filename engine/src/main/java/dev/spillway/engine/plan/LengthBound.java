@@ -138,7 +138,7 @@ public record LengthBound(
               .plus(of(arguments.getFirst()).times(Math.max(0, arguments.size() - 2)));
       case CAST, TRY_CAST -> of(arguments.getFirst()).plus(forConstant(MAX_FORMATTED_BYTES));
       case MD5, SHA256 -> forConstant(MAX_FORMATTED_BYTES);
-      case DATE_FORMAT ->
+      case DATE_FORMAT, SIMPLE_DATE_FORMAT ->
           new LengthBound(
               MAX_FORMATTED_BYTES + PATTERN_LETTER_BYTES * of(arguments.get(1)).constantBytes,
               Map.of(),

@@ -138,7 +138,7 @@ public enum ScalarFunction {
   MD5,
   /** (STRING): the digest of the UTF-8 bytes, in lower-case hexadecimal. */
   SHA256,
-  /** (STRING literal name of a {@code ChronoField}, TIMESTAMP) to BIGINT, in UTC. */
+  /** (STRING literal name in {@code ChronoField} or {@code IsoFields}, TIMESTAMP) to BIGINT, in UTC. */
   EXTRACT,
   /** (TIMESTAMP, STRING literal pattern of a {@code DateTimeFormatter}) to STRING, in UTC. */
   DATE_FORMAT,
@@ -160,5 +160,21 @@ public enum ScalarFunction {
    */
   JSON_VALUE,
   /** (DOUBLE base, DOUBLE): the logarithm, which is an integer for a power of the base. */
-  LOG
+  LOG,
+  /** (TIMESTAMP, BIGINT months), in UTC: a day that the month lacks becomes its last day. */
+  ADD_MONTHS,
+  /**
+   * (TIMESTAMP start, TIMESTAMP end) to BIGINT: the most months that can be added to the earlier
+   * one without passing the later one; negative if the end is earlier.
+   */
+  MONTH_DIFFERENCE,
+  /**
+   * (STRING, STRING literal pattern of a {@code DateTimeFormatter}, STRING time zone) to TIMESTAMP:
+   * NULL for other text and outside the years 0 to 9999. An unknown zone is a failure.
+   */
+  PARSE_TIMESTAMP,
+  /** As PARSE_TIMESTAMP, with the pattern and the leniency of a {@code SimpleDateFormat}. */
+  SIMPLE_DATE_PARSE,
+  /** (TIMESTAMP, STRING literal pattern of a {@code SimpleDateFormat}, STRING zone) to STRING. */
+  SIMPLE_DATE_FORMAT
 }
