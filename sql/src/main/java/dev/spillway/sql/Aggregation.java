@@ -120,7 +120,8 @@ public final class Aggregation {
     }
     if (Expressions.dependsOnRecord(value)) {
       throw new SqlException(
-          source, "column " + name + " must be in GROUP BY or inside an aggregate");
+              source, "column " + name + " must be in GROUP BY or inside an aggregate")
+          .withUnknownName(QueryBinder.GROUP_KEY_NAME);
     }
     return value;
   }

@@ -56,8 +56,12 @@ public final class BuiltinFunctions {
   static void checkDeterministic(SqlNode node, String name) {
     if (NON_DETERMINISTIC.contains(name)) {
       throw new SqlException(
-          node, name + " is not deterministic: a retried task must compute the same result; use "
-          + (name.startsWith("RAND") || name.equals("UUID") ? "a hash of a column, such as MD5(id)" : "PROCTIME() or window_end"));
+          node,
+          name
+              + " is not deterministic: a retried task must compute the same result; use "
+              + (name.startsWith("RAND") || name.equals("UUID")
+                  ? "a hash of a column, such as MD5(id)"
+                  : "PROCTIME() or window_end"));
     }
   }
 

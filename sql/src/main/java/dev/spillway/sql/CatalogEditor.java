@@ -68,6 +68,7 @@ final class CatalogEditor {
   /** The checks of {@link #applyUnordered} that no view is left without what it names. */
   private final List<Runnable> dependencyChecks = new ArrayList<>();
 
+  private final ScriptErrors errors = new ScriptErrors();
   private int nextId;
 
   /** For {@code isIdempotent}, see {@link SqlPlanner#applyIdempotently}. */
@@ -96,6 +97,7 @@ final class CatalogEditor {
   /** Returns the final catalog. A definition that is only written differently keeps its text. */
   PlannedScript finish() {
     checkDependencies();
+    errors.throwIfAny();
     for (TableDefinition table : tables) {
       if (!functions.containsAll(listFunctions(table).toList())) {
         throw new SqlException(
@@ -150,22 +152,33 @@ final class CatalogEditor {
     return ids;
   }
 
+  /** Returns the errors of the statements so far, which {@link #finish} throws. */
+  ScriptErrors getErrors() {
+    return errors;
+  }
+
   void apply(ScriptParser.Statement statement) {
     applyUnordered(statement, false);
     checkDependencies();
   }
 
   private void checkDependencies() {
-    dependencyChecks.forEach(Runnable::run);
+    dependencyChecks.forEach(errors::tryRun);
     dependencyChecks.clear();
   }
 
   /** As {@link #apply}, but a dropped table or function may have users until {@link #finish}. */
   void applyUnordered(ScriptParser.Statement statement, boolean ignoresIfNotExists) {
-    SqlNode node = statement.node();
-    if (node instanceof SqlCreateObject create && create.isTemporary()) {
-      throw new SqlException(node, "TEMPORARY is not supported");
+    Runnable step = () -> applyStatement(statement, ignoresIfNotExists);
+    if (statement.node() instanceof SqlCreateObject create) {
+      errors.tryDefine(create.getName().toString(), step);
+    } else {
+      errors.tryRun(step);
     }
+  }
+
+  private void applyStatement(ScriptParser.Statement statement, boolean ignoresIfNotExists) {
+    SqlNode node = statement.node();
     boolean mayReplace = isIdempotent || statement.isReplacement();
     boolean keepsExisting =
         !ignoresIfNotExists && node instanceof SqlCreateObject create && create.isIfNotExists();
@@ -178,10 +191,7 @@ final class CatalogEditor {
       case SqlDropTable drop -> dropTable(drop);
       case SqlDropView drop -> dropView(drop);
       case SqlDropFunction drop -> dropFunction(drop);
-      default ->
-          throw new SqlException(
-              node,
-              "only CREATE and DROP of a TABLE, VIEW or FUNCTION, and ALTER TABLE, are supported");
+      default -> SessionStatements.checkIgnorable(node);
     }
     if (tables.size() + views.size() + queries.size() + functions.size() > MAX_DEFINITION_COUNT) {
       throw new SqlException(
@@ -198,7 +208,8 @@ final class CatalogEditor {
     if (keepsExisting && existing.isPresent()) {
       return;
     }
-    TableDefinition table = new TableBinder(catalog, userFunctions).bindTable(name, sql, statement);
+    TableDefinition table =
+        new TableBinder(catalog, userFunctions, errors).bindTable(name, sql, statement);
     checkNoConflict(statement, "table", existing.isPresent() && !mayReplace);
     checkNoConflict(statement, "view", catalog.findViewSql(name).isPresent());
     int id =
@@ -219,10 +230,11 @@ final class CatalogEditor {
       if (statement.ifTableExists()) {
         return;
       }
-      throw new SqlException(statement.getTableName(), "table " + name + " does not exist");
+      throw new SqlException(statement.getTableName(), "table " + name + " does not exist")
+          .withUnknownName(name);
     }
     targetNames.add(name);
-    TableBinder binder = new TableBinder(catalog, userFunctions);
+    TableBinder binder = new TableBinder(catalog, userFunctions, errors);
     tables.set(tables.indexOf(table), binder.alterTable(table, sql, statement, isIdempotent));
   }
 
@@ -444,7 +456,9 @@ final class CatalogEditor {
     String name = String.join(".", statement.getFullName());
     Optional<T> definition = lookup.apply(name);
     if (definition.isEmpty() && !statement.getIfExists() && !isIdempotent) {
-      throw new SqlException(statement, kind + " " + name + " does not exist");
+      throw new SqlException(
+              statement, kind + " " + name + " does not exist; write DROP ... IF EXISTS")
+          .withUnknownName(name);
     }
     return definition;
   }
@@ -465,7 +479,11 @@ final class CatalogEditor {
   private static void checkNoConflict(SqlCreateObject statement, String kind, boolean isConflict) {
     if (isConflict) {
       throw new SqlException(
-          statement.getName(), kind + " " + statement.getName() + " already exists");
+          statement.getName(),
+          kind
+              + " "
+              + statement.getName()
+              + " already exists; choose another name, or use CREATE OR REPLACE");
     }
   }
 

@@ -131,7 +131,16 @@ final class ExpressionBinder {
   }
 
   private Expression bind(SqlNode node) {
-    SizeLimit.checkDepth(node, ++depth);
+    try {
+      SizeLimit.checkDepth(node, ++depth);
+      return bindNode(node);
+    } finally {
+      // The binder continues with the next expression after an error.
+      depth--;
+    }
+  }
+
+  private Expression bindNode(SqlNode node) {
     Expression bound = rule.bind(node);
     if (bound == null) {
       bound =
@@ -143,7 +152,6 @@ final class ExpressionBinder {
           };
     }
     SizeLimit.check(node, List.of(bound));
-    depth--;
     return bound;
   }
 
@@ -331,10 +339,13 @@ final class ExpressionBinder {
     if (builtin == null) {
       BuiltinFunctions.checkDeterministic(call, name);
       throw new SqlException(
-          call,
-          UNSUPPORTED_AGGREGATES.contains(name)
-              ? "aggregate " + name + " is not supported; use COUNT, SUM, MIN, MAX or AVG"
-              : "function or operator " + name + " is unknown or not supported");
+              call,
+              UNSUPPORTED_AGGREGATES.contains(name)
+                  ? "aggregate " + name + " is not supported; use COUNT, SUM, MIN, MAX or AVG"
+                  : "function or operator "
+                      + name
+                      + " is unknown or not supported; use a built-in one, or CREATE FUNCTION")
+          .withUnknownName(name);
     }
     if (name.equals("UNIX_TIMESTAMP") && call.operandCount() == 0) {
       BuiltinFunctions.checkDeterministic(call, name);

@@ -81,7 +81,9 @@ final class Literals {
     throw new SqlException(node, "expected a constant interval, such as INTERVAL '1' SECOND");
   }
 
-  /** Returns the length in months if its unit is measured in them, and otherwise in milliseconds. */
+  /**
+   * Returns the length in months if its unit is measured in them, and otherwise in milliseconds.
+   */
   static long getIntervalLength(SqlNode node) {
     IntervalUnit unit = getIntervalUnit(node);
     try {
@@ -89,7 +91,8 @@ final class Literals {
     } catch (DataException | ArithmeticException e) {
       throw new SqlException(
           node,
-          "the interval must be a whole number of " + (unit.isInMonths() ? "months" : "milliseconds"));
+          "the interval must be a whole number of "
+              + (unit.isInMonths() ? "months" : "milliseconds"));
     }
   }
 

@@ -48,8 +48,16 @@ final class PlanningBudget {
     }
   }
 
+  static boolean isExhausted() {
+    return isTimeExhausted() || (CURRENT.isBound() && CURRENT.get().nodeCount > MAX_NODE_COUNT);
+  }
+
+  private static boolean isTimeExhausted() {
+    return CURRENT.isBound() && THREADS.getCurrentThreadCpuTime() > CURRENT.get().deadlineNanos;
+  }
+
   static void checkTime() {
-    if (CURRENT.isBound() && THREADS.getCurrentThreadCpuTime() > CURRENT.get().deadlineNanos) {
+    if (isTimeExhausted()) {
       throw new SqlException(
           1,
           1,

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * that the query reads is bound from its stored text, exactly as a subquery is.
  */
 final class QueryBinder {
+  /** In {@link ScriptErrors}, the name of every group key, since a failed key has none. */
+  static final String GROUP_KEY_NAME = "GROUP BY";
+
   private static final int MAX_QUERY_DEPTH = 64;
 
   /** The operators so far, and the fields that they expose to the enclosing query. */
@@ -84,6 +87,9 @@ final class QueryBinder {
   /** The view that is being defined, and then the views whose text is being bound for it. */
   private final List<String> viewPath = new ArrayList<>();
 
+  /** The errors of the clauses without which binding has continued. */
+  private ScriptErrors errors = new ScriptErrors();
+
   private int queryDepth;
 
   QueryBinder(Catalog catalog, UserFunctions userFunctions) {
@@ -96,7 +102,7 @@ final class QueryBinder {
    */
   BoundQuery bindQuery(String name, List<SqlNode> columnNames, SqlNode query) {
     viewPath.add(name);
-    Relation relation = rename(bindRelation(query), "", columnNames);
+    Relation relation = rename(bindText(query), "", columnNames);
     Set<String> names = new HashSet<>();
     for (NamedExpression output : relation.scope().listFields()) {
       if (!names.add(output.name())) {
@@ -105,6 +111,19 @@ final class QueryBinder {
       }
     }
     return new BoundQuery(relation, query);
+  }
+
+  /** Binds the query of one statement, or throws all errors that it has found in it. */
+  private Relation bindText(SqlNode query) {
+    ScriptErrors outerErrors = errors;
+    errors = new ScriptErrors();
+    try {
+      Optional<Relation> relation = errors.tryGet(() -> bindWithItems(List.of(), query));
+      errors.throwIfAny();
+      return relation.orElseThrow();
+    } finally {
+      errors = outerErrors;
+    }
   }
 
   private Relation bindRelation(SqlNode node) {
@@ -159,8 +178,19 @@ final class QueryBinder {
             order.isEmpty() ? node : order.get(0),
             "ORDER BY and LIMIT are not supported; use ROW_NUMBER for top-k");
       }
-      default -> throw new SqlException(node, node.getKind() + " is not supported in a view");
+      default -> throw createUnsupportedError(node);
     };
+  }
+
+  private static SqlException createUnsupportedError(SqlNode node) {
+    String remedy =
+        switch (node.getKind()) {
+          case UNION, INTERSECT, EXCEPT ->
+              "send the events to one table, and tell them apart in WHERE or FILTER";
+          case MATCH_RECOGNIZE -> "count the steps of the pattern per window and key with FILTER";
+          default -> "read a table, a view or a subquery";
+        };
+    return new SqlException(node, node.getKind() + " is not supported in a view; " + remedy);
   }
 
   private Relation bindWindowInput(SqlNode node) {
@@ -206,7 +236,7 @@ final class QueryBinder {
     }
     try {
       SqlCreateView statement = ScriptParser.parseView(sql);
-      return rename(bindWithItems(List.of(), statement.getQuery()), name, statement.getFieldList());
+      return rename(bindText(statement.getQuery()), name, statement.getFieldList());
     } catch (SqlException e) {
       // The position of e is in the stored text, not in the script.
       throw isOutermost
@@ -224,12 +254,13 @@ final class QueryBinder {
                 catalog.views().stream().map(ViewDefinition::name))
             .toList();
     return new SqlException(
-        identifier,
-        "unknown table %s; the tables are %s%s"
-            .formatted(
-                identifier,
-                catalog.tables().stream().map(TableDefinition::name).toList(),
-                viewNames.isEmpty() ? "" : ", and the views are " + viewNames));
+            identifier,
+            "unknown table %s; the tables are %s%s"
+                .formatted(
+                    identifier,
+                    catalog.tables().stream().map(TableDefinition::name).toList(),
+                    viewNames.isEmpty() ? "" : ", and the views are " + viewNames))
+        .withUnknownName(identifier.toString());
   }
 
   private static Relation rename(Relation relation, String alias, List<SqlNode> columnNames) {
@@ -257,10 +288,14 @@ final class QueryBinder {
   private Relation bindTumble(SqlCall call) {
     WindowBinder.Tumble tumble = WindowBinder.parseTableFunction(call);
     Relation input = bindWindowInput(tumble.input());
-    input
-        .view()
-        .addWindow(
-            call, WindowBinder.bindSize(tumble.timeColumn(), tumble.size(), createBinder(input)));
+    // After an error, any valid window lets the other clauses be checked.
+    long sizeMillis =
+        errors
+            .tryGet(
+                () ->
+                    WindowBinder.bindSize(tumble.timeColumn(), tumble.size(), createBinder(input)))
+            .orElse(1000L);
+    input.view().addWindow(call, sizeMillis);
     List<NamedExpression> fields = new ArrayList<>(input.scope().listFields());
     fields.add(new NamedExpression("window_start", Variable.WINDOW_START));
     fields.add(new NamedExpression("window_end", Variable.WINDOW_END));
@@ -273,38 +308,18 @@ final class QueryBinder {
     Relation input = bindRelation(getSource(select));
     ViewBuilder view = input.view();
     ExpressionBinder binder = createBinder(input);
-    if (select.getWhere() != null) {
-      view.addFilter(binder.bindCondition("WHERE", select.getWhere()));
-    }
+    addFilter(view, binder, "WHERE", select.getWhere());
     Aggregation aggregation = null;
     if (isAggregating(select)) {
       SelectAliases aliases = new SelectAliases(select, input.scope());
       aggregation = bindGroupBy(select, view, binder, aliases.createKeyBinder(binder));
-      if (select.getHaving() != null) {
-        view.addFilter(
-            aliases
-                .createHavingBinder(binder, aggregation)
-                .bindCondition("HAVING", select.getHaving()));
-      }
+      addFilter(
+          view, aliases.createHavingBinder(binder, aggregation), "HAVING", select.getHaving());
       binder = binder.withRule(aggregation::bindGroupNode);
     }
     ExpressionBinder selectBinder = binder.withRule(createRankingRule(view, binder));
-    List<NamedExpression> fields = new ArrayList<>();
-    SizeLimit sizeLimit = new SizeLimit();
-    for (SqlNode item : select.getSelectList()) {
-      int firstIndex = fields.size();
-      if (item instanceof SqlIdentifier star && star.isStar()) {
-        fields.addAll(expandStar(star, input.scope(), aggregation));
-      } else {
-        fields.add(bindSelectItem(item, fields.size(), input.scope(), selectBinder));
-      }
-      sizeLimit.add(
-          item,
-          fields.subList(firstIndex, fields.size()).stream()
-              .map(NamedExpression::expression)
-              .toList());
-    }
-    Relation output = input.withFields("", fields);
+    Relation output =
+        input.withFields("", bindSelectList(select, input.scope(), aggregation, selectBinder));
     if (select.getQualify() != null) {
       // Names in QUALIFY are those of the SELECT list, except inside OVER and aggregates.
       ExpressionBinder qualifyBinder =
@@ -314,9 +329,41 @@ final class QueryBinder {
                       node.getKind() == SqlKind.OVER || Aggregation.isAggregate(node)
                           ? selectBinder.bindValue(node)
                           : null);
-      view.addFilter(qualifyBinder.bindCondition("QUALIFY", select.getQualify()));
+      addFilter(view, qualifyBinder, "QUALIFY", select.getQualify());
     }
     return output;
+  }
+
+  private void addFilter(
+      ViewBuilder view, ExpressionBinder binder, String clause, @Nullable SqlNode condition) {
+    if (condition != null) {
+      errors.tryRun(() -> view.addFilter(binder.bindCondition(clause, condition)));
+    }
+  }
+
+  private List<NamedExpression> bindSelectList(
+      SqlSelect select, Scope scope, @Nullable Aggregation aggregation, ExpressionBinder binder) {
+    List<NamedExpression> fields = new ArrayList<>();
+    SizeLimit sizeLimit = new SizeLimit();
+    boolean isComplete = true;
+    for (SqlNode item : select.getSelectList()) {
+      Optional<List<NamedExpression>> added =
+          errors.tryGet(
+              () ->
+                  item instanceof SqlIdentifier star && star.isStar()
+                      ? expandStar(star, scope, aggregation)
+                      : List.of(bindSelectItem(item, fields.size(), scope, binder)));
+      isComplete &= added.isPresent();
+      if (added.isPresent()) {
+        sizeLimit.add(item, added.get().stream().map(NamedExpression::expression).toList());
+        fields.addAll(added.get());
+      }
+    }
+    if (!isComplete) {
+      // The enclosing query would only report the missing columns.
+      errors.throwIfAny();
+    }
+    return fields;
   }
 
   /** Returns the FROM clause, after refusing the clauses that views do not support. */
@@ -341,7 +388,7 @@ final class QueryBinder {
             .anyMatch(Aggregation::isAggregate);
   }
 
-  private static Aggregation bindGroupBy(
+  private Aggregation bindGroupBy(
       SqlSelect select, ViewBuilder view, ExpressionBinder binder, ExpressionBinder keyBinder) {
     SqlNodeList group = select.getGroup();
     List<Expression> expressions = new ArrayList<>();
@@ -355,7 +402,7 @@ final class QueryBinder {
       } else if (item.getKind() == SqlKind.ROW) {
         ((SqlCall) item).getOperandList().forEach(key -> expressions.add(keyBinder.bindValue(key)));
       } else {
-        expressions.add(keyBinder.bindValue(item));
+        errors.tryDefine(GROUP_KEY_NAME, () -> expressions.add(keyBinder.bindValue(item)));
       }
     }
     return view.addAggregation(
@@ -368,9 +415,20 @@ final class QueryBinder {
       if (node.getKind() != SqlKind.OVER) {
         return null;
       }
+      refuseAnalyticFunction((SqlCall) node);
       view.addRanking((SqlCall) node, binder);
       return Variable.ROW_NUMBER;
     };
+  }
+
+  /** The ranks are the only functions before OVER that have no argument. */
+  private static void refuseAnalyticFunction(SqlCall over) {
+    if (over.operand(0) instanceof SqlCall function && function.operandCount() > 0) {
+      throw new SqlException(
+          over,
+          "%s(...) OVER is not supported; for a moving or running aggregate, GROUP BY the windows of HOP or CUMULATE"
+              .formatted(ExpressionBinder.getName(function)));
+    }
   }
 
   private static List<NamedExpression> expandStar(

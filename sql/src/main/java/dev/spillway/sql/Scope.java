@@ -135,9 +135,10 @@ record Scope(
     if (matches.isEmpty()) {
       BuiltinFunctions.checkDeterministic(source, name.toUpperCase(Locale.ROOT));
       throw new SqlException(
-          source,
-          "unknown column %s; the columns are %s"
-              .formatted(name, candidates.stream().map(NamedExpression::name).toList()));
+              source,
+              "unknown column %s; the columns are %s"
+                  .formatted(name, candidates.stream().map(NamedExpression::name).toList()))
+          .withUnknownName(name);
     }
     return matches.getFirst();
   }

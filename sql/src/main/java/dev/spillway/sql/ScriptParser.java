@@ -4,9 +4,10 @@ import dev.spillway.engine.vector.Decimals;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.calcite.config.Lex;
 import org.apache.calcite.sql.SqlNode;
@@ -30,6 +31,11 @@ final class ScriptParser {
   /** The parser's time is quadratic in the operators of one expression. */
   static final int MAX_STATEMENT_TOKENS = 20_000;
 
+  private static final Set<String> CREATE_KEYWORDS =
+      Set.of(
+          "CREATE OR REPLACE TEMPORARY SYSTEM MATERIALIZED TABLE VIEW FUNCTION IF NOT EXISTS"
+              .split(" "));
+
   private static final SqlParser.Config CONFIG =
       SqlParser.config()
           .withParserFactory(FlinkSqlParserImpl.FACTORY)
@@ -43,12 +49,19 @@ final class ScriptParser {
    */
   record Statement(SqlNode node, String text, boolean isReplacement) {}
 
+  /** The tokens of one statement, and the offsets of its text between the adjacent semicolons. */
+  private record Span(List<Token> tokens, int startOffset, int endOffset) {}
+
   private final String script;
   private final List<Integer> lineOffsets = new ArrayList<>(List.of(0));
   private final List<Token> tokens = new ArrayList<>();
-  private final BitSet replacementIndexes = new BitSet();
+  private final List<Statement> statements = new ArrayList<>();
+  private final ScriptErrors errors;
 
-  private ScriptParser(String source) {
+  private final List<Span> spans = new ArrayList<>();
+
+  private ScriptParser(String source, ScriptErrors errors) {
+    this.errors = errors;
     script = source.replaceFirst("^\uFEFF", "").replaceAll("\r\n?", "\n");
     for (int end = script.indexOf('\n'); end >= 0; end = script.indexOf('\n', end + 1)) {
       lineOffsets.add(end + 1);
@@ -56,6 +69,14 @@ final class ScriptParser {
   }
 
   static List<Statement> parse(String script) {
+    ScriptErrors errors = new ScriptErrors();
+    List<Statement> statements = parse(script, errors);
+    errors.throwIfAny();
+    return statements;
+  }
+
+  /** Returns the valid statements, and adds the syntax errors of the others to {@code errors}. */
+  static List<Statement> parse(String script, ScriptErrors errors) {
     if (script.length() > MAX_SCRIPT_LENGTH) {
       throw new SqlException(
           1,
@@ -63,7 +84,7 @@ final class ScriptParser {
           "the script has %d characters; the limit is %d"
               .formatted(script.length(), MAX_SCRIPT_LENGTH));
     }
-    return new ScriptParser(script).parseStatements();
+    return new ScriptParser(script, errors).parseStatements();
   }
 
   /** Parses the stored statement of a view or a named query. */
@@ -72,22 +93,65 @@ final class ScriptParser {
   }
 
   private List<Statement> parseStatements() {
-    boolean isLexed = readTokens();
-    List<String> texts = splitStatements();
-    if (isLexed && texts.isEmpty()) {
-      return List.of();
+    splitStatements(readTokens());
+    parseRange(getParserInput(), 0, spans.size());
+    return statements;
+  }
+
+  /** The parser ends at its first error, so it runs again before and after that statement. */
+  private void parseRange(String input, int startIndex, int endIndex) {
+    if (startIndex == endIndex || errors.isFull()) {
+      return;
     }
-    SqlNodeList nodes;
     try {
-      nodes = SqlParser.create(getParserInput(), CONFIG).parseStmtList();
+      SqlNodeList nodes =
+          SqlParser.create(selectRange(input, startIndex, endIndex), CONFIG).parseStmtList();
+      for (int index = 0; index < nodes.size(); index++) {
+        statements.add(createStatement(nodes.get(index), spans.get(startIndex + index).tokens));
+      }
     } catch (SqlParseException e) {
-      throw describeSyntaxError(e);
+      SqlException error = describeSyntaxError(e);
+      if (e.getPos() == null) {
+        throw error;
+      }
+      int failedIndex = endIndex - 1;
+      int errorOffset = getOffset(error.getLine(), error.getColumn());
+      while (failedIndex > startIndex && spans.get(failedIndex).startOffset > errorOffset) {
+        failedIndex--;
+      }
+      errors.add(error);
+      findCreatedName(spans.get(failedIndex).tokens).ifPresent(errors::addFailedName);
+      parseRange(input, startIndex, failedIndex);
+      parseRange(input, failedIndex + 1, endIndex);
     }
-    return IntStream.range(0, nodes.size())
-        .mapToObj(
-            index ->
-                new Statement(nodes.get(index), texts.get(index), replacementIndexes.get(index)))
-        .toList();
+  }
+
+  /** Returns the text of some statements, after white space that keeps their positions. */
+  private String selectRange(String input, int startIndex, int endIndex) {
+    int startOffset = spans.get(startIndex).startOffset;
+    char[] text = input.substring(0, spans.get(endIndex - 1).endOffset).toCharArray();
+    for (int offset = 0; offset < startOffset; offset++) {
+      text[offset] = text[offset] == '\n' ? '\n' : ' ';
+    }
+    return new String(text);
+  }
+
+  private Statement createStatement(SqlNode node, List<Token> statementTokens) {
+    return new Statement(
+        node,
+        script.substring(
+            getStartOffset(statementTokens.getFirst()), getEndOffset(statementTokens.getLast())),
+        statementTokens.size() > 1
+            && statementTokens.get(1).kind == FlinkSqlParserImplConstants.OR);
+  }
+
+  /** Returns the name after CREATE and its keywords. */
+  private static Optional<String> findCreatedName(List<Token> statementTokens) {
+    return statementTokens.stream()
+        .map(token -> token.image)
+        .dropWhile(word -> CREATE_KEYWORDS.contains(word.toUpperCase(Locale.ROOT)))
+        .findFirst()
+        .map(name -> name.replace("`", ""));
   }
 
   /** Returns false at a lexical error, which the parser then reports with its position. */
@@ -152,33 +216,30 @@ final class ScriptParser {
     }
   }
 
-  private List<String> splitStatements() {
-    List<String> texts = new ArrayList<>();
+  /** Unless {@code isLexed}, the last statement has text after its tokens, if it has any. */
+  private void splitStatements(boolean isLexed) {
     int firstIndex = 0;
+    int startOffset = 0;
     for (int index = 0; index <= tokens.size(); index++) {
-      if (index < tokens.size()
-          && tokens.get(index).kind != FlinkSqlParserImplConstants.SEMICOLON) {
+      boolean isLast = index == tokens.size();
+      if (!isLast && tokens.get(index).kind != FlinkSqlParserImplConstants.SEMICOLON) {
         continue;
       }
-      if (index > firstIndex) {
+      if (index - firstIndex > MAX_STATEMENT_TOKENS) {
         Token first = tokens.get(firstIndex);
-        Token last = tokens.get(index - 1);
-        if (index - firstIndex > MAX_STATEMENT_TOKENS) {
-          throw new SqlException(
-              first.beginLine,
-              first.beginColumn,
-              "the statement has %d tokens; the limit is %d"
-                  .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
-        }
-        replacementIndexes.set(
-            texts.size(),
-            index > firstIndex + 1
-                && tokens.get(firstIndex + 1).kind == FlinkSqlParserImplConstants.OR);
-        texts.add(script.substring(getStartOffset(first), getEndOffset(last)));
+        throw new SqlException(
+            first.beginLine,
+            first.beginColumn,
+            "the statement has %d tokens; the limit is %d"
+                .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
+      }
+      int endOffset = isLast ? script.length() : getEndOffset(tokens.get(index));
+      if (index > firstIndex || (isLast && !isLexed)) {
+        spans.add(new Span(tokens.subList(firstIndex, index), startOffset, endOffset));
       }
       firstIndex = index + 1;
+      startOffset = endOffset;
     }
-    return texts;
   }
 
   /** Text pasted from a web page has no-break spaces. They are data only inside quotes. */
@@ -199,6 +260,10 @@ final class ScriptParser {
       if (tokens.get(index).kind == FlinkSqlParserImplConstants.POSITION
           && tokens.get(index + 1).kind == FlinkSqlParserImplConstants.LPAREN) {
         rewritePosition(input, index);
+      }
+      // The grammar takes a subquery as the table of a window function only without TABLE.
+      if (hasWords(index, "TABLE", "(", "SELECT") || hasWords(index, "TABLE", "(", "WITH")) {
+        Arrays.fill(input, getStartOffset(tokens.get(index)), getEndOffset(tokens.get(index)), ' ');
       }
     }
     return new String(input);
@@ -250,7 +315,11 @@ final class ScriptParser {
   }
 
   private int getStartOffset(Token token) {
-    return lineOffsets.get(token.beginLine - 1) + token.beginColumn - 1;
+    return getOffset(token.beginLine, token.beginColumn);
+  }
+
+  private int getOffset(int line, int column) {
+    return lineOffsets.get(Math.min(line, lineOffsets.size()) - 1) + column - 1;
   }
 
   private int getEndOffset(Token token) {
@@ -287,16 +356,31 @@ final class ScriptParser {
         // With two tokens of lookahead, the parser reports the token before the offending one.
         boolean isLookahead =
             summary.startsWith("Encountered \"" + token.image + " ") && index + 1 < tokens.size();
-        return describeUnexpectedToken(isLookahead ? tokens.get(index + 1) : token, summary);
+        return describeUnexpectedToken(isLookahead ? index + 1 : index, summary);
       }
     }
     return new SqlException(line, column, "syntax error: " + summary);
   }
 
-  private static SqlException describeUnexpectedToken(Token token, String summary) {
+  private SqlException describeUnexpectedToken(int index, String summary) {
+    Token token = tokens.get(index);
+    for (int start = Math.max(0, index - 1); start <= index; start++) {
+      if (hasWords(start, "AT", "TIME", "ZONE")) {
+        return new SqlException(
+            tokens.get(start).beginLine,
+            tokens.get(start).beginColumn,
+            "AT TIME ZONE is not supported, since all times are in UTC; for the local time as text, write CONVERT_TZ(CAST(t AS STRING), 'UTC', 'Asia/Tokyo')");
+      }
+    }
     String reason = summary.startsWith("Encountered") ? "unexpected " + token.image : summary;
     return new SqlException(
         token.beginLine, token.beginColumn, "syntax error: " + reason + getHint(token.image));
+  }
+
+  private boolean hasWords(int startIndex, String... words) {
+    return startIndex + words.length <= tokens.size()
+        && IntStream.range(0, words.length)
+            .allMatch(index -> tokens.get(startIndex + index).image.equalsIgnoreCase(words[index]));
   }
 
   private static String getHint(String image) {

@@ -43,7 +43,7 @@ public final class SqlFiles {
     try {
       stated = planStatements(catalog, _ -> true, true).catalog();
     } catch (SqlException e) {
-      return List.of(e.getReason());
+      return e.getErrors().stream().map(SqlException::getReason).toList();
     }
     List<String> differences = new ArrayList<>();
     streamDifferences(catalog.tables(), stated.tables())
@@ -67,19 +67,30 @@ public final class SqlFiles {
       Catalog catalog, Predicate<SqlFile> isSelected, boolean isComparison) {
     CatalogEditor editor = planner.createIdempotentEditor(catalog);
     Set<String> appliedNames = new HashSet<>();
+    ScriptErrors errors = editor.getErrors();
+    List<SqlException> refusals = new ArrayList<>();
     for (SqlFile file : files) {
       boolean isFileSelected = isSelected.test(file);
-      runInFile(
-          file,
+      Supplier<CatalogEditor> planning =
           () -> {
-            for (ScriptParser.Statement statement : ScriptParser.parse(file.text())) {
+            for (ScriptParser.Statement statement : ScriptParser.parse(file.text(), errors)) {
               String name = getTargetName(statement.node());
               if (isFileSelected || appliedNames.contains(name)) {
                 editor.applyUnordered(statement, appliedNames.add(name) && isComparison);
               }
             }
             return editor;
-          });
+          };
+      errors.tryRun(() -> PlanningBudget.run(planning));
+      for (SqlException error : errors.removeErrors()) {
+        refusals.add(new SqlException(file.name() + ", " + error.getMessage()));
+      }
+      if (refusals.size() >= ScriptErrors.MAX_ERROR_COUNT) {
+        break;
+      }
+    }
+    if (!refusals.isEmpty()) {
+      throw SqlException.combine(refusals);
     }
     return PlanningBudget.run(editor::finish);
   }
@@ -95,13 +106,5 @@ public final class SqlFiles {
         };
     boolean isFunction = node instanceof SqlCreateFunction || node instanceof SqlDropFunction;
     return isFunction ? name.toLowerCase(Locale.ROOT) + "()" : name;
-  }
-
-  private static void runInFile(SqlFile file, Supplier<?> planning) {
-    try {
-      var _ = PlanningBudget.run(planning);
-    } catch (SqlException e) {
-      throw new SqlException(file.name() + ", " + e.getMessage());
-    }
   }
 }

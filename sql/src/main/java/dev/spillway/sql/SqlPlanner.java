@@ -92,28 +92,30 @@ public final class SqlPlanner {
     }
     CatalogEditor editor = createIdempotentEditor(catalog);
     List<String> plans = new ArrayList<>();
-    for (ScriptParser.Statement statement : ScriptParser.parse(viewNameOrSql)) {
+    ScriptErrors errors = editor.getErrors();
+    for (ScriptParser.Statement statement : ScriptParser.parse(viewNameOrSql, errors)) {
       if (statement.node().isA(SqlKind.QUERY)) {
-        QueryBinder.BoundQuery query =
-            new QueryBinder(editor.getCatalog(), userFunctions)
-                .bindQuery("", List.of(), statement.node());
-        plans.add(
-            query.isPublished()
-                ? PlanExplainer.explain(
-                    editor.getCatalog(), query.toView("query", statement.text()))
-                : describeQuery(
-                    editor.getCatalog(), query.toNamedQuery("query", statement.text())));
+        errors.tryRun(() -> plans.add(describeStatement(editor.getCatalog(), statement)));
         continue;
       }
       editor.apply(statement);
-      if (statement.node() instanceof SqlCreateView create) {
+      if (statement.node() instanceof SqlCreateView create && errors.isEmpty()) {
         plans.add(describeView(editor.getCatalog(), create.getName().getSimple()));
       }
     }
+    errors.throwIfAny();
     if (plans.isEmpty()) {
       throw new SqlException(1, 1, "the script has no query or CREATE VIEW to explain");
     }
     return String.join("\n", plans);
+  }
+
+  private String describeStatement(Catalog catalog, ScriptParser.Statement statement) {
+    QueryBinder.BoundQuery query =
+        new QueryBinder(catalog, userFunctions).bindQuery("", List.of(), statement.node());
+    return query.isPublished()
+        ? PlanExplainer.explain(catalog, query.toView("query", statement.text()))
+        : describeQuery(catalog, query.toNamedQuery("query", statement.text()));
   }
 
   private static String describeView(Catalog catalog, String name) {
@@ -138,7 +140,7 @@ public final class SqlPlanner {
   private static PlannedScript applyScript(CatalogEditor editor, String script) {
     return PlanningBudget.run(
         () -> {
-          ScriptParser.parse(script).forEach(editor::apply);
+          ScriptParser.parse(script, editor.getErrors()).forEach(editor::apply);
           return editor.finish();
         });
   }

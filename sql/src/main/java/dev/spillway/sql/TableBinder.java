@@ -14,9 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -34,7 +34,10 @@ import org.apache.flink.sql.parser.ddl.table.SqlAlterTableOptions;
 import org.apache.flink.sql.parser.ddl.table.SqlCreateTable;
 import org.apache.flink.sql.parser.type.ExtendedSqlRowTypeNameSpec;
 
-/** Turns one CREATE TABLE or ALTER TABLE into a {@link TableDefinition}. */
+/**
+ * Turns one CREATE TABLE or ALTER TABLE into a {@link TableDefinition}. It reports a column, clause
+ * or option that is refused and continues without it, so that the table's views are checked too.
+ */
 final class TableBinder {
   static final int MAX_COLUMN_COUNT = 4096;
   static final int MAX_ROW_DEPTH = 16;
@@ -50,7 +53,16 @@ final class TableBinder {
               .map(unit -> unit.name().toLowerCase(Locale.ROOT))
               .toList());
 
+  /** Flink's options that cannot change which events count. The values are those accepted. */
+  private static final Map<String, List<String>> IGNORED_OPTION_VALUES =
+      Map.of(
+          "value.format", List.of("json"),
+          "json.fail-on-missing-field", List.of("false"),
+          "json.ignore-parse-errors", List.of("true", "false"),
+          "json.timestamp-format.standard", List.of("sql", "iso-8601"));
+
   private final Catalog catalog;
+  private final ScriptErrors errors;
   private final UserFunctions userFunctions;
   private final List<Column> columns = new ArrayList<>();
   private final List<NamedExpression> computedColumns = new ArrayList<>();
@@ -58,7 +70,8 @@ final class TableBinder {
   private boolean isAtLeastOnce;
   private EpochUnit epochUnit = EpochUnit.AUTO;
 
-  TableBinder(Catalog catalog, UserFunctions userFunctions) {
+  TableBinder(Catalog catalog, UserFunctions userFunctions, ScriptErrors errors) {
+    this.errors = errors;
     this.catalog = catalog;
     this.userFunctions = userFunctions;
   }
@@ -105,7 +118,7 @@ final class TableBinder {
 
   private boolean hasColumn(TableDefinition table, SqlTableColumn declaration) {
     if (declaration instanceof SqlTableColumn.SqlRegularColumn column) {
-      TableBinder binder = new TableBinder(catalog, userFunctions);
+      TableBinder binder = new TableBinder(catalog, userFunctions, errors);
       binder.addColumn(List.of(), column.getName(), column.getType());
       return table.columns().containsAll(binder.columns);
     }
@@ -142,44 +155,62 @@ final class TableBinder {
   private void bindColumns(String name, SqlNode statement, List<? extends SqlNode> declarations) {
     List<SqlTableColumn.SqlComputedColumn> computedDeclarations = new ArrayList<>();
     for (SqlNode node : declarations) {
-      switch (node) {
-        case SqlTableColumn.SqlRegularColumn column ->
-            addColumn(List.of(), column.getName(), column.getType());
-        case SqlTableColumn.SqlComputedColumn column -> {
-          declarePath(List.of(), column.getName());
-          computedDeclarations.add(column);
-        }
-        default -> throw new SqlException(node, "METADATA columns are not supported");
-      }
+      SqlTableColumn column = (SqlTableColumn) node;
+      errors.tryDefine(
+          column.getName().toString(), () -> declareColumn(column, computedDeclarations));
     }
-    computedDeclarations.forEach(column -> computedColumns.add(bindComputedColumn(name, column)));
+    for (SqlTableColumn.SqlComputedColumn column : computedDeclarations) {
+      errors.tryDefine(
+          column.getName().toString(), () -> computedColumns.add(bindComputedColumn(name, column)));
+    }
     SizeLimit.checkDefinition(
         statement, computedColumns.stream().map(NamedExpression::expression).toList());
   }
 
-  private static void checkClauses(SqlCreateTable statement) {
+  private void declareColumn(
+      SqlTableColumn declaration, List<SqlTableColumn.SqlComputedColumn> computedDeclarations) {
+    switch (declaration) {
+      case SqlTableColumn.SqlRegularColumn column ->
+          addColumn(List.of(), column.getName(), column.getType());
+      case SqlTableColumn.SqlComputedColumn column -> {
+        declarePath(List.of(), column.getName());
+        computedDeclarations.add(column);
+      }
+      default ->
+          throw new SqlException(
+              declaration.getName(),
+              "METADATA columns are not supported; put the value into the event, or declare the"
+                  + " arrival time AS PROCTIME()");
+    }
+  }
+
+  private void checkClauses(SqlCreateTable statement) {
     if (statement.getClass() != SqlCreateTable.class || statement.getColumnList().isEmpty()) {
       throw new SqlException(
           statement, "CREATE TABLE needs a column list; LIKE and AS are not supported");
     }
     if (statement.getWatermark().isPresent()) {
-      throw new SqlException(
-          statement.getWatermark().get(),
-          "WATERMARK is not supported: windows use the arrival time; declare a column AS PROCTIME()");
+      errors.add(
+          new SqlException(
+              statement.getWatermark().get(),
+              "WATERMARK is not supported: windows use the arrival time; declare a column AS PROCTIME()"));
     }
     if (!statement.getFullConstraints().isEmpty()) {
-      throw new SqlException(
-          statement.getFullConstraints().getFirst().getColumns().get(0),
-          "PRIMARY KEY and UNIQUE are not supported");
+      errors.add(
+          new SqlException(
+              statement.getFullConstraints().getFirst().getColumns().get(0),
+              "PRIMARY KEY and UNIQUE are not supported; remove the constraint, and every record counts as an event"));
     }
     if (!statement.getPartitionKeyList().isEmpty() || statement.getDistribution() != null) {
-      throw new SqlException(statement, "PARTITIONED BY and DISTRIBUTED BY are not supported");
+      errors.add(
+          new SqlException(
+              statement,
+              "PARTITIONED BY and DISTRIBUTED BY are not supported; remove the clause, since no result depends on partitions"));
     }
   }
 
   private void addColumn(List<String> parent, SqlIdentifier name, SqlDataTypeSpec type) {
     List<String> path = declarePath(parent, name);
-    checkNullable(name, type);
     if (type.getTypeNameSpec() instanceof ExtendedSqlRowTypeNameSpec row) {
       checkDepth(name, path);
       columns.add(new Column(path, DataType.ROW));
@@ -200,7 +231,6 @@ final class TableBinder {
         for (int index = 0; index < row.getFieldNames().size(); index++) {
           SqlIdentifier fieldName = row.getFieldNames().get(index);
           SqlDataTypeSpec fieldType = row.getFieldTypes().get(index);
-          checkNullable(fieldName, fieldType);
           fields.add(
               new DataType.Field(
                   fieldName.toString(),
@@ -227,12 +257,6 @@ final class TableBinder {
     List<String> elementPath = new ArrayList<>(path);
     elementPath.add("element");
     return DataType.collection(kind, resolveValueType(name, elementPath, elementType));
-  }
-
-  private static void checkNullable(SqlIdentifier name, SqlDataTypeSpec type) {
-    if (Objects.equals(type.getNullable(), false)) {
-      throw new SqlException(name, "NOT NULL is not supported: a missing member is NULL");
-    }
   }
 
   private static void checkDepth(SqlIdentifier name, List<String> path) {
@@ -266,28 +290,50 @@ final class TableBinder {
     }
   }
 
-  private static Map<String, String> bindOptions(SqlCall statement) {
-    Map<String, String> options = new HashMap<>();
+  private Map<String, String> bindOptions(SqlCall statement) {
     // The statement's own accessor returns a map, without the positions that errors need.
-    for (SqlNode operand : statement.getOperandList()) {
-      for (SqlNode node : operand instanceof SqlNodeList list ? list : List.<SqlNode>of()) {
-        if (node instanceof SqlTableOption option) {
-          addOption(options, option);
-        }
+    List<SqlTableOption> declarations =
+        statement.getOperandList().stream()
+            .flatMap(
+                operand -> operand instanceof SqlNodeList list ? list.stream() : Stream.empty())
+            .filter(SqlTableOption.class::isInstance)
+            .map(SqlTableOption.class::cast)
+            .toList();
+    Map<String, String> options = new HashMap<>();
+    List<SqlTableOption> unknownOptions = new ArrayList<>();
+    for (SqlTableOption option : declarations) {
+      String key = option.getKeyString().toLowerCase(Locale.ROOT);
+      List<String> allowedValues = OPTION_VALUES.getOrDefault(key, IGNORED_OPTION_VALUES.get(key));
+      if (allowedValues == null) {
+        unknownOptions.add(option);
+      } else {
+        errors.tryRun(() -> addOption(options, option, allowedValues));
       }
+    }
+    if (!unknownOptions.isEmpty()) {
+      errors.add(createUnknownOptionsError(unknownOptions));
     }
     return options;
   }
 
-  private static void addOption(Map<String, String> options, SqlTableOption option) {
+  /** The options of a Flink connector have one cause, so they are one error. */
+  private static SqlException createUnknownOptionsError(List<SqlTableOption> options) {
+    List<String> keys = options.stream().map(option -> "'" + option.getKeyString() + "'").toList();
+    return new SqlException(
+        options.getFirst().getKey(),
+        "unknown option %s; %sthe options are %s"
+            .formatted(
+                String.join(", ", keys),
+                keys.contains("'connector'")
+                    ? "remove the connector: producers write to the table's own Kafka topic, a view needs no sink table, and "
+                    : "",
+                new TreeSet<>(OPTION_VALUES.keySet())));
+  }
+
+  private static void addOption(
+      Map<String, String> options, SqlTableOption option, List<String> allowedValues) {
     String key = option.getKeyString().toLowerCase(Locale.ROOT);
     String value = option.getValueString().toLowerCase(Locale.ROOT);
-    List<String> allowedValues = OPTION_VALUES.get(key);
-    if (allowedValues == null) {
-      throw new SqlException(
-          option.getKey(),
-          "unknown option '" + key + "'; the options are " + new TreeSet<>(OPTION_VALUES.keySet()));
-    }
     if (!allowedValues.contains(value)) {
       throw new SqlException(
           option.getValue(),

@@ -135,13 +135,11 @@ class RefusalTest {
       CREATE TABLE t (^a MULTISET<INT>) --> is not supported
       CREATE TABLE t (^a MAP<INT, INT>) --> the keys of a MAP must be STRING
       CREATE TABLE t (^a DECIMAL(39, 2)) --> a precision from 1 to 38
-      CREATE TABLE t (^a INT NOT NULL) --> NOT NULL is not supported
       CREATE TABLE t (a TIMESTAMP(3), ^WATERMARK FOR a AS a) --> WATERMARK is not supported
       CREATE TABLE t (a INT, PRIMARY KEY (^a) NOT ENFORCED) --> PRIMARY KEY and UNIQUE are not supported
       CREATE TABLE t (a INT) WITH (^'connector' = 'kafka') --> unknown option 'connector'
       CREATE TABLE t (a INT) WITH ('format' = ^'avro') --> expected one of [json]
       ^CREATE TABLE t LIKE events --> LIKE and AS are not supported
-      ^CREATE TEMPORARY TABLE t (a INT) --> TEMPORARY
       CREATE TABLE t (a INT) ^CREATE TABLE u (a INT) --> end the previous statement with a semicolon
       CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'java.lang.System.lineSeparator' --> is not in a UDF jar

@@ -138,7 +138,9 @@ public enum ScalarFunction {
   MD5,
   /** (STRING): the digest of the UTF-8 bytes, in lower-case hexadecimal. */
   SHA256,
-  /** (STRING literal name in {@code ChronoField} or {@code IsoFields}, TIMESTAMP) to BIGINT, in UTC. */
+  /**
+   * (STRING literal name in {@code ChronoField} or {@code IsoFields}, TIMESTAMP) to BIGINT, in UTC.
+   */
   EXTRACT,
   /** (TIMESTAMP, STRING literal pattern of a {@code DateTimeFormatter}) to STRING, in UTC. */
   DATE_FORMAT,

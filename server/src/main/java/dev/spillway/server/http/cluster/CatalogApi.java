@@ -106,6 +106,14 @@ public final class CatalogApi {
       ApiException error =
           new ApiException(400, "invalid_sql", String.valueOf(invalid.getMessage()));
       error.getBody().put("line", invalid.getLine()).put("column", invalid.getColumn());
+      ArrayNode errors = error.getBody().putArray("errors");
+      for (SqlException single : invalid.getErrors()) {
+        errors
+            .addObject()
+            .put("line", single.getLine())
+            .put("column", single.getColumn())
+            .put("reason", single.getReason());
+      }
       throw error;
     }
     throw ApiException.from(failure);
