@@ -97,6 +97,35 @@ public final class SimulatorMain {
     }
   }
 
+  @Command(
+      name = "burst",
+      mixinStandardHelpOptions = true,
+      showDefaultValues = true,
+      description = "Prints the delay of a full-size burst, with cold workers and stalled CPUs.")
+  void measureBurst(
+      @Option(names = "--first-seed", defaultValue = "0") long firstSeed,
+      @Option(names = "--seeds", defaultValue = "3") long seedCount,
+      @Option(names = "--shapes", split = ",", defaultValue = "RAMP,STEP,KILL")
+          List<BurstRun.Shape> shapes,
+      @Option(names = "--machines", split = ",", defaultValue = "QUIET,BUSY")
+          List<BurstRun.Machines> machineSets,
+      @Option(names = "--log", description = "Prints each run's node logs and windows")
+          boolean printsLog) {
+    List<BurstRun.Setup> setups = new ArrayList<>();
+    for (BurstRun.Shape shape : shapes) {
+      for (BurstRun.Machines machines : machineSets) {
+        for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
+          setups.add(new BurstRun.Setup(shape, machines, seed));
+        }
+      }
+    }
+    if (printsLog) {
+      setups.forEach(setup -> System.out.println(BurstRun.run(setup, System.out::println)));
+    } else {
+      System.out.print(BurstReport.run(setups).formatTable());
+    }
+  }
+
   @Command(name = "replay", description = "Runs one seed and prints its faults and node logs.")
   void replaySeed(@Parameters(paramLabel = "SEED") long seed) {
     Scenario scenario = Scenario.fromSeed(seed);

@@ -113,7 +113,7 @@ public final class Cluster {
     world.runAfter(0, 100, () -> startNode(machine));
   }
 
-  WorkerHosts getWorkerHosts() {
+  public WorkerHosts getWorkerHosts() {
     return workerHosts;
   }
 

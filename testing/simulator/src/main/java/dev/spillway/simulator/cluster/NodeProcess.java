@@ -4,6 +4,7 @@ import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.dataflow.runtime.ComputeThreads;
+import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
@@ -15,6 +16,7 @@ import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.Slice;
 import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -65,11 +67,13 @@ public final class NodeProcess {
     PeerNetwork network = world.network().attachNode(nodeId, process);
     log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
     RouterConfig routerConfig =
-        RouterConfig.forNodeCores(1)
+        RouterConfig.forNodeCores(world.scenario().workers().hardware().nodeCores())
             .withWarmUpMillis(1)
             .withMaxWorkers(MAX_WORKER_COUNT)
             .withForcedWorkers(world.scenario().workers().forcedCount());
-    residents = new SimulatedResidents(this, workerHosts, this::restartOnExit);
+    residents =
+        new SimulatedResidents(
+            this, workerHosts, routerConfig.residentCount(), this::restartOnExit);
     router = new Router(routerConfig, log, machine.getClock(), mainLoop, registry, residents);
     Dataflow.Environment environment =
         new Dataflow.Environment(
@@ -94,6 +98,10 @@ public final class NodeProcess {
 
   public PrometheusRegistry getRegistry() {
     return registry;
+  }
+
+  public WindowTimeline getTimeline() {
+    return dataflow.getTimeline();
   }
 
   public boolean isServing() {
@@ -137,7 +145,10 @@ public final class NodeProcess {
           }
           workerHosts.addNode(this);
           residents.startMissingExecutors();
-          startLauncher();
+          if (workerHosts.getSharedHosts().isEmpty()) {
+            startLauncher(null);
+          }
+          workerHosts.getSharedHosts().forEach(this::startLauncher);
         });
   }
 
@@ -188,9 +199,9 @@ public final class NodeProcess {
         registry);
   }
 
-  private void startLauncher() {
-    launcher = SimulatedLauncher.start(world, this, workerHosts);
-    restartOnExit(launcher, this::startLauncher);
+  private void startLauncher(@Nullable Host sharedHost) {
+    launcher = SimulatedLauncher.start(world, this, workerHosts, sharedHost);
+    restartOnExit(launcher, () -> startLauncher(sharedHost));
   }
 
   private void restartOnExit(SimulatedProcess child, Runnable restart) {

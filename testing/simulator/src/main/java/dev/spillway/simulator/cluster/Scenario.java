@@ -49,7 +49,24 @@ public record Scenario(
    * @param forcedCount the cluster's workers in any burst, or 0 to let the scaler decide
    */
   public record Workers(
-      long nanosPerRecord, int slotsPerNode, int forcedCount, DelayDistribution messageDelay) {}
+      long nanosPerRecord,
+      int slotsPerNode,
+      int forcedCount,
+      DelayDistribution messageDelay,
+      Hardware hardware) {
+    public Workers(
+        long nanosPerRecord, int slotsPerNode, int forcedCount, DelayDistribution messageDelay) {
+      this(nanosPerRecord, slotsPerNode, forcedCount, messageDelay, new Hardware(1, 0, 0));
+    }
+  }
+
+  /**
+   * The sizes of the machines.
+   *
+   * @param workerHostCount the hosts that all nodes share, on which workers start as cold JVMs; or
+   *     0 to give each worker a host of its own, and its full speed at once
+   */
+  public record Hardware(int nodeCores, int workerHostCount, int workerHostCores) {}
 
   /** Returns a healthy cluster with the product's default sizes, for measurements. */
   public static Scenario withoutFaults(

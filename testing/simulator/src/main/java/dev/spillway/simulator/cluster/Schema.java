@@ -120,6 +120,10 @@ public final class Schema {
   /** Table {@code events}, with windows of up to 2 s. */
   public static final Schema BASIC = new Schema(SCRIPT);
 
+  /** The views of {@link #BASIC}, all with windows of 1 s. */
+  public static final Schema ONE_SECOND_VIEWS =
+      new Schema(SCRIPT.replaceAll("'[0-9.]+' SECOND", "'1' SECOND"));
+
   /** Also a view with a window of 10 s, and table {@code orders}, which has one key. */
   public static final Schema TWO_TABLES =
       new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(10) + CREATE_SECOND_TABLE);

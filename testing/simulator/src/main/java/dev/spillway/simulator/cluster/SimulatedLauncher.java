@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.simulator.environment.DelayDistribution;
+import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Speaks the launcher protocol to one node's router, and starts simulated workers for it. */
 final class SimulatedLauncher implements ConnectionListener {
@@ -25,7 +27,10 @@ final class SimulatedLauncher implements ConnectionListener {
   private final Connection router;
   private final int slotCount;
 
-  /** Of the whole cluster, because each router sees only its own launcher. */
+  /** Null if each worker gets a host of its own. */
+  private final @Nullable Host sharedHost;
+
+  /** Without a shared host it is that of the whole cluster, because a router has one launcher. */
   private final int coreCount;
 
   private final Map<Long, SimulatedProcess> workers = new TreeMap<>();
@@ -35,28 +40,35 @@ final class SimulatedLauncher implements ConnectionListener {
       World world,
       NodeProcess node,
       WorkerHosts hosts,
+      @Nullable Host sharedHost,
       SimulatedProcess process,
       Scheduler thread,
       Connection router) {
     this.node = node;
     this.hosts = hosts;
+    this.sharedHost = sharedHost;
     this.process = process;
     this.router = router;
     slotCount = world.scenario().workers().slotsPerNode();
-    coreCount = slotCount * world.scenario().nodeCount();
+    coreCount =
+        sharedHost != null
+            ? world.scenario().workers().hardware().workerHostCores()
+            : slotCount * world.scenario().nodeCount();
     thread.execute(this::sendReport);
     thread.repeat(REPORT_INTERVAL_MILLIS, this::sendReport);
   }
 
   /** Returns the launcher's process, which exits when its connection closes. */
-  static SimulatedProcess start(World world, NodeProcess node, WorkerHosts hosts) {
+  static SimulatedProcess start(
+      World world, NodeProcess node, WorkerHosts hosts, @Nullable Host sharedHost) {
     SimulatedProcess process = world.createProcess("launcher of " + node.getProcess());
     Scheduler thread = process.createScheduler(DelayDistribution.NONE);
     Side side =
         new Side(
             process,
             thread,
-            router -> new SimulatedLauncher(world, node, hosts, process, thread, router));
+            router ->
+                new SimulatedLauncher(world, node, hosts, sharedHost, process, thread, router));
     SimulatedConnection.connect(world.time(), world.network(), side, node.getLauncherSide());
     return process;
   }
@@ -85,11 +97,12 @@ final class SimulatedLauncher implements ConnectionListener {
   }
 
   private void launchWorker(long workerId) {
-    if (workers.size() >= slotCount) {
+    if (getWorkerCount() >= slotCount) {
       endedWorkerIds.add(workerId);
       return;
     }
-    SimulatedProcess worker = hosts.startWorker(node, workerId, false);
+    SimulatedProcess worker =
+        hosts.startWorker(node, workerId, sharedHost == null ? new Host() : sharedHost);
     workers.put(workerId, worker);
     worker.addExitListener(
         _ -> {
@@ -98,8 +111,13 @@ final class SimulatedLauncher implements ConnectionListener {
         });
   }
 
+  private int getWorkerCount() {
+    return sharedHost == null ? workers.size() : hosts.listProcesses(sharedHost).size();
+  }
+
   private void sendReport() {
-    router.send(new LauncherReport(coreCount, slotCount - workers.size(), endedWorkerIds).encode());
+    router.send(
+        new LauncherReport(coreCount, slotCount - getWorkerCount(), endedWorkerIds).encode());
     endedWorkerIds.clear();
   }
 }

@@ -8,26 +8,31 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
-/** Keeps a node's resident executor running, and spare ones on request. */
+/** Keeps a node's resident executors running, and spare ones on request. */
 final class SimulatedResidents implements ResidentControl {
   private final NodeProcess node;
   private final WorkerHosts hosts;
+  private final int residentCount;
   private final BiConsumer<SimulatedProcess, Runnable> restartOnExit;
   private final Map<Long, SimulatedProcess> processesByWorkerId = new TreeMap<>();
   private long lastWorkerId;
   private int spareCount;
 
   SimulatedResidents(
-      NodeProcess node, WorkerHosts hosts, BiConsumer<SimulatedProcess, Runnable> restartOnExit) {
+      NodeProcess node,
+      WorkerHosts hosts,
+      int residentCount,
+      BiConsumer<SimulatedProcess, Runnable> restartOnExit) {
     this.node = node;
     this.hosts = hosts;
+    this.residentCount = residentCount;
     this.restartOnExit = restartOnExit;
   }
 
   void startMissingExecutors() {
-    while (processesByWorkerId.size() < 1 + spareCount) {
+    while (processesByWorkerId.size() < residentCount + spareCount) {
       long workerId = --lastWorkerId;
-      SimulatedProcess process = hosts.startWorker(node, workerId, true);
+      SimulatedProcess process = hosts.startWorker(node, workerId, node.getProcess().getHost());
       processesByWorkerId.put(workerId, process);
       process.addExitListener(_ -> processesByWorkerId.remove(workerId));
       restartOnExit.accept(process, this::startMissingExecutors);

@@ -2,9 +2,14 @@ package dev.spillway.simulator.environment;
 
 /** The condition of the machine on which some processes run. A new one is healthy. */
 public final class Host {
+  private final HostCpus cpus = new HostCpus();
   private long sendDelayNanos;
   private long diskDelayNanos;
   private long cutOffEndNanos;
+
+  public HostCpus getCpus() {
+    return cpus;
+  }
 
   /** Delays everything that is sent to other hosts by {@code nanos} more. */
   public void setSendDelayNanos(long nanos) {

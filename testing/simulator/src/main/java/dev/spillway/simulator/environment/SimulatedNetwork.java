@@ -113,7 +113,16 @@ public final class SimulatedNetwork {
 
   /** Returns the one-way delay of a segment on a TCP connection. */
   public long sampleDelayNanos(Host sender, Host receiver) {
-    return sampleDelayNanos() + sender.getExtraDelayNanos(receiver, time.getNowNanos());
+    return sampleDelayNanos()
+        + sender.getExtraDelayNanos(receiver, time.getNowNanos())
+        + getStallNanos(sender, receiver);
+  }
+
+  private long getStallNanos(Host sender, Host receiver) {
+    return sender.equals(receiver)
+        ? 0
+        : sender.getCpus().getNetworkDelayNanos(time.getNowNanos(), random)
+            + receiver.getCpus().getNetworkDelayNanos(time.getNowNanos(), random);
   }
 
   private long sampleDelayNanos() {
@@ -227,11 +236,13 @@ public final class SimulatedNetwork {
         return;
       }
       long nowNanos = time.getNowNanos();
+      Host receiverHost = endpoints.getOrDefault(receiverId, this).process.getHost();
       long deliveryNanos =
           Math.max(
               nowNanos
                   + sampleDelayNanos()
                   + process.getHost().getSendDelayNanos()
+                  + getStallNanos(process.getHost(), receiverHost)
                   + extraDelayNanos.getOrDefault(channel, 0L)
                   + sampleRetransmissionNanos(
                       nodeId,

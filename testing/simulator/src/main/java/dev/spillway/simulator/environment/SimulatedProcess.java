@@ -55,7 +55,7 @@ public final class SimulatedProcess {
   }
 
   private SimulatedScheduler addScheduler(LongSupplier taskDelayNanos) {
-    SimulatedScheduler scheduler = new SimulatedScheduler(this, time, taskDelayNanos);
+    SimulatedScheduler scheduler = new SimulatedScheduler(this, time, random, taskDelayNanos);
     schedulers.add(scheduler);
     return scheduler;
   }

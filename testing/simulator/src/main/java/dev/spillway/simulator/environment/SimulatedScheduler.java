@@ -4,23 +4,35 @@ import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * One thread of a {@link SimulatedProcess}. Tasks run in FIFO order, each after a random delay, so
  * the seed decides how threads interleave. An exception that escapes a task fails the simulation.
  */
 public final class SimulatedScheduler implements Scheduler {
+  /** A computation notices a change of its host's load after this much CPU time. */
+  private static final long COMPUTE_STEP_NANOS = 10_000_000;
+
   private final SimulatedProcess process;
   private final VirtualTime time;
+  private final RandomGenerator random;
   private final LongSupplier taskDelayNanos;
+  private final StallSchedule stalls = new StallSchedule();
+  private final StallSchedule computeStalls = new StallSchedule();
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable nextTaskEvent = this::runNextTask;
   private boolean isNextTaskScheduled;
   private long stallEndNanos = Long.MIN_VALUE;
 
-  SimulatedScheduler(SimulatedProcess process, VirtualTime time, LongSupplier taskDelayNanos) {
+  SimulatedScheduler(
+      SimulatedProcess process,
+      VirtualTime time,
+      RandomGenerator random,
+      LongSupplier taskDelayNanos) {
     this.process = process;
     this.time = time;
+    this.random = random;
     this.taskDelayNanos = taskDelayNanos;
   }
 
@@ -39,6 +51,28 @@ public final class SimulatedScheduler implements Scheduler {
     return timer;
   }
 
+  /**
+   * Runs {@code task} once the process has got {@code cpuNanos} from its host. Other tasks run
+   * meanwhile.
+   *
+   * @param loadCores what the computation adds to the host's load
+   */
+  public void compute(long cpuNanos, double loadCores, Runnable task) {
+    HostCpus cpus = process.getHost().getCpus();
+    cpus.addLoad(loadCores);
+    long stepNanos = Math.min(cpuNanos, cpus.isLimited() ? COMPUTE_STEP_NANOS : Long.MAX_VALUE);
+    time.schedule(
+        computeStalls.getElapsedNanos(time.getNowNanos(), stepNanos, cpus.getStallShare(), random),
+        () -> {
+          cpus.addLoad(-loadCores);
+          if (stepNanos < cpuNanos && process.isAlive()) {
+            compute(cpuNanos - stepNanos, loadCores, task);
+          } else {
+            execute(task);
+          }
+        });
+  }
+
   /** Blocks the thread, as a slow system call does, while the rest of the process runs. */
   public void stall(long nanos) {
     stallEndNanos = time.getNowNanos() + nanos;
@@ -52,7 +86,9 @@ public final class SimulatedScheduler implements Scheduler {
   void scheduleNextTask() {
     if (!isNextTaskScheduled && !readyTasks.isEmpty() && !isBlocked()) {
       isNextTaskScheduled = true;
-      time.schedule(taskDelayNanos.getAsLong(), nextTaskEvent);
+      double stallShare = process.getHost().getCpus().getStallShare();
+      long stallNanos = stalls.getDelayNanos(time.getNowNanos(), stallShare, random);
+      time.schedule(taskDelayNanos.getAsLong() + stallNanos, nextTaskEvent);
     }
   }
 

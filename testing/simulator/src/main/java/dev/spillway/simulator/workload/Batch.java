@@ -40,16 +40,32 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
   public static Batch generate(
       int id, int tableId, ProducerKey key, int partition, RandomGenerator random) {
     List<Event> events = new ArrayList<>();
-    SimpleRecord[] records = new SimpleRecord[1 + random.nextInt(MAX_EVENT_COUNT)];
-    byte[] marker = ByteBuffer.allocate(MARKER_BYTES).putLong(MARKER).putInt(id).array();
-    for (int index = 0; index < records.length; index++) {
-      Event event =
+    for (int count = 1 + random.nextInt(MAX_EVENT_COUNT); count > 0; count--) {
+      events.add(
           tableId == Schema.TABLE_ID
               ? new Event(
                   random.nextInt(PRODUCT_COUNT), random.nextLong(1L << 40), random.nextInt(40) == 0)
-              : new Event(0, random.nextLong(1L << 40), false);
-      events.add(event);
-      records[index] = new SimpleRecord(0, index == 0 ? marker : null, event.encode());
+              : new Event(0, random.nextLong(1L << 40), false));
+    }
+    return create(id, tableId, key, partition, events);
+  }
+
+  /** Returns a batch of the first partition that has no dead letters. */
+  static Batch generateWellFormed(
+      int id, int tableId, ProducerKey key, int eventCount, RandomGenerator random) {
+    List<Event> events = new ArrayList<>();
+    while (events.size() < eventCount) {
+      events.add(new Event(random.nextInt(PRODUCT_COUNT), random.nextLong(1L << 40), false));
+    }
+    return create(id, tableId, key, 0, events);
+  }
+
+  private static Batch create(
+      int id, int tableId, ProducerKey key, int partition, List<Event> events) {
+    SimpleRecord[] records = new SimpleRecord[events.size()];
+    byte[] marker = ByteBuffer.allocate(MARKER_BYTES).putLong(MARKER).putInt(id).array();
+    for (int index = 0; index < records.length; index++) {
+      records[index] = new SimpleRecord(0, index == 0 ? marker : null, events.get(index).encode());
     }
     ByteBuffer encoded = MemoryRecords.withRecords(Compression.NONE, records).buffer();
     ProducerBatch request = new ProducerBatch(tableId, partition, key, records.length, id, encoded);
