@@ -89,6 +89,10 @@ paths:
           in: header
           description: The last id received, from any node. Takes precedence over `from`.
           schema: {type: string}
+        - name: last_event_id
+          in: query
+          description: The same, for a new EventSource. The header takes precedence.
+          schema: {type: string}
         - name: from
           in: query
           description: ISO-8601, epoch milliseconds or `earliest`. By default, the next window.
@@ -97,6 +101,7 @@ paths:
         - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
+        - $ref: "#/components/parameters/accessToken"
       responses:
         "200":
           description: The event stream.
@@ -118,6 +123,7 @@ paths:
         - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
+        - $ref: "#/components/parameters/accessToken"
       responses:
         "200":
           description: The window, which may have no rows.
@@ -139,6 +145,7 @@ paths:
         - $ref: "#/components/parameters/keyJson"
         - $ref: "#/components/parameters/orderBy"
         - $ref: "#/components/parameters/rowLimit"
+        - $ref: "#/components/parameters/accessToken"
       responses:
         "200":
           description: Consecutive windows, oldest first.
@@ -524,6 +531,13 @@ components:
     bearerToken: {type: http, scheme: bearer}
   parameters:
     name: {name: name, in: path, required: true, schema: {type: string}}
+    accessToken:
+      name: access_token
+      in: query
+      description: >-
+        The bearer token, for a client that cannot set headers. Only the operations with this parameter
+        accept a JWT that the application has signed. It selects rows, and omits a window's event counts.
+      schema: {type: string}
     ifMatch:
       name: If-Match
       in: header
@@ -600,7 +614,7 @@ components:
           description: With an Idempotency-Key, the time until which a retry is certainly recognized.
     Window:
       type: object
-      required: [view, window_start, window_end, acknowledged_count, dead_letter_count, row_count, rows]
+      required: [view, window_start, window_end, row_count, rows]
       properties:
         view: {type: string}
         window_start: {$ref: "#/components/schemas/Time"}

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The users of the Kafka and HTTP endpoints. Every method may be called from any thread. */
 public interface ClientSecurity {
@@ -34,17 +35,26 @@ public interface ClientSecurity {
    * @param rights those that are not limited
    * @param namePatterns the tables and views to which other rights are limited. A pattern is a
    *     name, or a prefix and an asterisk
+   * @param rowScope the further limits of a signed token, or null for a configured user
    */
-  record User(String name, Set<Right> rights, Map<Right, List<String>> namePatterns) {
+  record User(
+      String name,
+      Set<Right> rights,
+      Map<Right, List<String>> namePatterns,
+      @Nullable RowScope rowScope) {
     public static final User UNAUTHENTICATED = new User("", Set.of());
 
-    /** A limited right opens its system stream, and selects the rows of its views or tables. */
+    /** A configured user's limited right opens its system stream, for its views or tables. */
     private static final Map<Right, String> SYSTEM_STREAM_NAMES =
         Map.of(
             Right.READ,
             ResultStreams.WINDOW_RECEIPTS_NAME,
             Right.DEAD_LETTERS,
             ResultStreams.DEAD_LETTERS_NAME);
+
+    public User(String name, Set<Right> rights, Map<Right, List<String>> namePatterns) {
+      this(name, rights, namePatterns, null);
+    }
 
     public User(String name, Set<Right> rights) {
       this(name, rights, Map.of());
@@ -62,7 +72,7 @@ public interface ClientSecurity {
               .anyMatch(
                   pattern ->
                       SYSTEM_STREAM_NAMES.containsValue(objectName)
-                          ? objectName.equals(SYSTEM_STREAM_NAMES.get(right))
+                          ? rowScope == null && objectName.equals(SYSTEM_STREAM_NAMES.get(right))
                           : matchesPattern(objectName, pattern));
     }
 
@@ -100,9 +110,14 @@ public interface ClientSecurity {
   /** Returns the user of unauthenticated clients, or nothing if clients must authenticate. */
   Optional<User> getAnonymousUser();
 
+  default boolean acceptsSignedTokens() {
+    return false;
+  }
+
   /** Returns whether a password or token may be accepted on a connection without TLS. */
   boolean isCleartextAllowed();
 
+  /** Throws {@link InvalidTokenException} if the cause of a refusal can be told to the client. */
   Optional<User> authenticateToken(String bearerToken);
 
   Optional<User> authenticatePassword(String name, String password);

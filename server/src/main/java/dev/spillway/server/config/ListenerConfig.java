@@ -19,6 +19,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ public record ListenerConfig(
     int kafkaPort,
     int httpPort,
     NodeAddresses advertised,
-    @Nullable TlsSettings tls) {
+    @Nullable TlsSettings tls,
+    Set<String> allowedOrigins) {
   public static final int DEFAULT_KAFKA_PORT = 9092;
   public static final int DEFAULT_HTTP_PORT = 8080;
 
@@ -54,7 +56,8 @@ public record ListenerConfig(
             internal,
             configuration.get(KAFKA_ADVERTISED_ADDRESS, new Address(internal.host(), kafkaPort)),
             configuration.get(HTTP_ADVERTISED_ADDRESS, new Address(internal.host(), httpPort))),
-        readTls(configuration));
+        readTls(configuration),
+        Set.copyOf(configuration.get(Settings.ALLOWED_ORIGINS, List.of())));
   }
 
   public boolean isLoopback() {

@@ -61,6 +61,8 @@ public final class Settings {
   public static final Setting<Integer> HTTP_PORT = definePort("http.port");
   public static final Setting<Address> HTTP_ADVERTISED_ADDRESS =
       define("http.advertised-address", ValueParsers::parseAddress);
+  public static final Setting<List<String>> ALLOWED_ORIGINS =
+      define("http.allowed-origins", createListParser(ValueParsers::parseOrigin));
 
   public static final Setting<List<Path>> SQL_FILES = defineFiles("sql.files");
   public static final Setting<List<Path>> UDF_JARS = defineFiles("sql.udf-jars");
@@ -115,6 +117,9 @@ public final class Settings {
   public static final Setting<Path> TLS_CA_FILE = defineFile("tls.ca-file");
   public static final Setting<Boolean> TLS_INTERNAL = defineSwitch("tls.internal");
   public static final Setting<Boolean> ALLOW_CLEARTEXT = defineSwitch("security.allow-cleartext");
+  public static final Setting<Path> JWT_SECRET_FILE = defineFile("security.jwt-secret-file");
+  public static final Setting<Path> JWT_PUBLIC_KEYS_FILE =
+      defineFile("security.jwt-public-keys-file");
 
   private Settings() {}
 

@@ -34,10 +34,12 @@ public final class UserTable implements ClientSecurity {
 
   private final List<Account> accounts = new ArrayList<>();
   private final boolean isCleartextAllowed;
+  private final Optional<SignedTokens> signedTokens;
 
   /** Reports invalid users to {@code configuration}, never with a password or token. */
   UserTable(Configuration configuration, boolean isCleartextAllowed) {
     this.isCleartextAllowed = isCleartextAllowed;
+    signedTokens = SignedTokens.read(configuration);
     Set<String> tokens = new HashSet<>();
     for (String name : getUserNames(configuration)) {
       String prefix = "user." + name + ".";
@@ -81,7 +83,13 @@ public final class UserTable implements ClientSecurity {
     return accounts.stream()
         .filter(account -> isEqual(bearerToken, account.token))
         .map(Account::user)
-        .findFirst();
+        .findFirst()
+        .or(() -> signedTokens.map(tokens -> tokens.verifyToken(bearerToken)));
+  }
+
+  @Override
+  public boolean acceptsSignedTokens() {
+    return signedTokens.isPresent();
   }
 
   @Override

@@ -63,6 +63,20 @@ final class ValueParsers {
     return Boolean.parseBoolean(text);
   }
 
+  /** Returns a web origin as a browser sends it: in lower case, and without a default port. */
+  static String parseOrigin(String text) {
+    if (text.equals("*")) {
+      return text;
+    }
+    String origin = text.toLowerCase(Locale.ROOT);
+    require(
+        origin.matches("[a-z][a-z0-9+.-]*://([a-z0-9._-]+|\\[[0-9a-f:.]+])(:[0-9]{1,5})?/?"),
+        "* or an origin without a path or wildcard, such as https://shop.example");
+    return origin
+        .replaceFirst("/$", "")
+        .replaceFirst("^(?:(http://.*):80|(https://.*):443)$", "$1$2");
+  }
+
   static Path parsePath(String text) {
     return Path.of(text).toAbsolutePath().normalize();
   }

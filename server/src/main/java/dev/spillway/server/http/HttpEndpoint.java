@@ -60,7 +60,8 @@ public final class HttpEndpoint implements AutoCloseable {
       ServerContext context =
           new ServerContext(
               new RouteMatcher(new RouteTable(settings, node, threads, registry).listRoutes()),
-              new AccessControl(security, settings.tls() != null, address.getHostString()),
+              new AccessControl(
+                  security, settings.tls() != null, address.getHostString(), settings.cors()),
               settings.limits(),
               settings.threadCount(),
               threads.virtualThreads,

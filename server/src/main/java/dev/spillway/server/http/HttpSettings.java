@@ -1,8 +1,10 @@
 package dev.spillway.server.http;
 
+import dev.spillway.server.http.protocol.CorsPolicy;
 import dev.spillway.server.http.protocol.HttpLimits;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +19,8 @@ public record HttpSettings(
     @Nullable SslContext tls,
     HttpLimits limits,
     int threadCount,
-    long windowCacheBytes) {
+    long windowCacheBytes,
+    CorsPolicy cors) {
 
   public static HttpSettings withDefaults(InetSocketAddress bindAddress) {
     Runtime runtime = Runtime.getRuntime();
@@ -26,15 +29,16 @@ public record HttpSettings(
         null,
         HttpLimits.DEFAULTS,
         Math.clamp(runtime.availableProcessors() / 2, 2, 4),
-        Math.min(128L << 20, runtime.maxMemory() / 8));
+        Math.min(128L << 20, runtime.maxMemory() / 8),
+        CorsPolicy.NO_ORIGIN);
   }
 
   public HttpSettings withTls(@Nullable SslContext context) {
-    return new HttpSettings(bindAddress, context, limits, threadCount, windowCacheBytes);
+    return new HttpSettings(bindAddress, context, limits, threadCount, windowCacheBytes, cors);
   }
 
   public HttpSettings withLimits(HttpLimits newLimits) {
-    return new HttpSettings(bindAddress, tls, newLimits, threadCount, windowCacheBytes);
+    return new HttpSettings(bindAddress, tls, newLimits, threadCount, windowCacheBytes, cors);
   }
 
   public HttpSettings withMaxConnections(int count) {
@@ -48,6 +52,11 @@ public record HttpSettings(
   }
 
   public HttpSettings withWindowCacheBytes(long byteCount) {
-    return new HttpSettings(bindAddress, tls, limits, threadCount, byteCount);
+    return new HttpSettings(bindAddress, tls, limits, threadCount, byteCount, cors);
+  }
+
+  public HttpSettings withAllowedOrigins(Set<String> origins) {
+    return new HttpSettings(
+        bindAddress, tls, limits, threadCount, windowCacheBytes, new CorsPolicy(origins));
   }
 }

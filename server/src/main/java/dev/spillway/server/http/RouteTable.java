@@ -20,6 +20,7 @@ import dev.spillway.server.http.cluster.SkipApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.cluster.TimelineApi;
 import dev.spillway.server.http.ingest.IngestApi;
+import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Quota;
 import dev.spillway.server.http.protocol.Request;
@@ -105,6 +106,8 @@ final class RouteTable {
                 "/v1/views/{name}/stream",
                 READ,
                 runRead(results::openStream),
+                AccessControl.TOKEN_PARAMETER,
+                ResultsApi.LAST_EVENT_ID_PARAMETER,
                 "from",
                 "key.",
                 "key_json.",
@@ -115,6 +118,7 @@ final class RouteTable {
                 "/v1/views/{name}/windows/latest",
                 READ,
                 runRead(results::getLatestWindow),
+                AccessControl.TOKEN_PARAMETER,
                 "key.",
                 "key_json.",
                 "order_by",
@@ -124,6 +128,7 @@ final class RouteTable {
                 "/v1/views/{name}/windows",
                 READ,
                 runRead(results::getWindows),
+                AccessControl.TOKEN_PARAMETER,
                 "from",
                 "to",
                 "max_windows",

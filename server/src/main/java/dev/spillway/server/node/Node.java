@@ -279,8 +279,8 @@ public final class Node implements AutoCloseable {
     addResource(
         () -> kafkaLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await(2, TimeUnit.SECONDS));
     HttpSettings http =
-        HttpSettings.withDefaults(
-            new InetSocketAddress(listeners.bindHost(), listeners.httpPort()));
+        HttpSettings.withDefaults(new InetSocketAddress(listeners.bindHost(), listeners.httpPort()))
+            .withAllowedOrigins(listeners.allowedOrigins());
     addResource(HttpEndpoint.start(http.withTls(tls), service, config.security(), registry));
     KafkaServer kafka =
         addResource(

@@ -87,6 +87,18 @@ class NodeConfigTest {
   }
 
   @Test
+  void refusesAShortTokenSecretAndAFileThatIsNoKeySet() throws IOException {
+    Path file = Files.writeString(directory.resolve("key"), "-----BEGIN PUBLIC KEY-----");
+
+    assertThatThrownBy(
+            () ->
+                read(
+                    "security.jwt-secret-file=%1$s\nsecurity.jwt-public-keys-file=%1$s"
+                        .formatted(file)))
+        .hasMessageContainingAll("has 26 bytes, expected at least 32", "JSON Web Key Set");
+  }
+
+  @Test
   void reportsEveryProblemTogether() {
     assertThatThrownBy(
             () ->
@@ -107,6 +119,8 @@ class NodeConfigTest {
       textBlock =
           """
           kafka.prot = 1 | did you mean kafka.port?
+          http.allowed-origins = shop.example | such as https://shop.example
+          http.allowed-origins = https://*.shop.example | without a path or wildcard
           seeds = a:1 | did you mean cluster.seeds?
           user.shop.pasword = x | did you mean user.shop.password?
           cluster.seeds = 127.0.0.1 | is not of the form host:port

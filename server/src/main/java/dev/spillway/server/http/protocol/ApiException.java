@@ -28,6 +28,10 @@ public final class ApiException extends RuntimeException {
     return new ApiException(400, "invalid_request", message);
   }
 
+  public static ApiException forInvalidCredentials(String message) {
+    return new ApiException(401, "unauthenticated", message);
+  }
+
   public static ApiException forOversizedRequest(String message) {
     return new ApiException(413, "too_large", message);
   }

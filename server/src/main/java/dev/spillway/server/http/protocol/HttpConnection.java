@@ -66,6 +66,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange receiving;
   private @Nullable Future<?> closeTimer;
   private String routePath = UNMATCHED_ROUTE;
+  private @Nullable String allowedOrigin;
   private long requestStartNanos;
   private long lastReadNanos;
 
@@ -170,12 +171,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void beginRequest(ChannelHandlerContext context, HttpRequest head) {
     requestStartNanos = System.nanoTime();
     routePath = UNMATCHED_ROUTE;
+    CorsPolicy cors = server.accessControl.cors;
+    allowedOrigin = cors.findAllowedOrigin(head);
     checkDecoded(head);
     if (!tableEntry.isAdmitted) {
       throw ApiException.forUnavailableNode(
           "the node is at its limit of " + server.limits.maxConnections() + " HTTP connections");
     }
-    RouteMatcher.Match match = server.routes.match(head);
+    RouteMatcher.Match match =
+        cors.isAllowedPreflight(head) ? CorsPolicy.PREFLIGHT : server.routes.match(head);
     routePath = match.route().path();
     User user = server.accessControl.authorize(head.headers(), match);
     if (match.route().right() != null) {
@@ -270,7 +274,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     Future<?> sent;
     if (isStreamed) {
       sent =
-          ResponseSender.sendStreamed(context.channel(), server, response, isChunkable, keepAlive)
+          ResponseSender.sendStreamed(
+                  context.channel(),
+                  server,
+                  CorsPolicy.addHeaders(response, allowedOrigin),
+                  isChunkable,
+                  keepAlive)
               .addListener(_ -> server.streamedResponses.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
@@ -284,7 +293,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     Future<?> sent =
         ResponseSender.sendComplete(
             context.channel(),
-            response,
+            CorsPolicy.addHeaders(response, allowedOrigin),
             keepAlive,
             () -> {
               if (state == State.RESPONDING) {

@@ -16,33 +16,38 @@ import java.util.regex.Pattern;
  *     if there are none
  */
 record EventId(int streamId, long position, long sinceMillis) {
+  static final String PARAMETER = "last_event_id";
+
   private static final Pattern SYNTAX =
       Pattern.compile("(-?[0-9]{1,9}):([0-9]{1,18})(?::([0-9]{1,18}))?");
 
-  /** Returns the request's {@code Last-Event-ID}, if it has one. */
+  /**
+   * Returns the request's {@code Last-Event-ID}, or else its {@link #PARAMETER}. An {@code
+   * EventSource} that reconnects repeats its first URL, so the header is the later position.
+   */
   static Optional<EventId> findResumePosition(Request request, int streamId) {
-    String header = request.getHeader("Last-Event-ID");
-    if (header == null || header.isEmpty()) {
-      return Optional.empty();
-    }
-    Matcher matcher = SYNTAX.matcher(header);
+    return Optional.ofNullable(request.getHeader("Last-Event-ID"))
+        .filter(header -> !header.isEmpty())
+        .or(() -> request.findParameter(PARAMETER))
+        .map(text -> parse(text, streamId));
+  }
+
+  private static EventId parse(String text, int streamId) {
+    Matcher matcher = SYNTAX.matcher(text);
     if (!matcher.matches()) {
       throw ApiException.forInvalidRequest(
-          "Last-Event-ID '" + header + "' is not the id of an event");
+          "Last-Event-ID '" + text + "' is not the id of an event");
     }
     if (Integer.parseInt(matcher.group(1)) != streamId) {
       throw new ApiException(
           410,
           "view_dropped",
-          "Last-Event-ID '"
-              + header
-              + "' belongs to another view, or to a dropped one of this name");
+          "Last-Event-ID '" + text + "' belongs to another view, or to a dropped one of this name");
     }
-    return Optional.of(
-        new EventId(
-            streamId,
-            Long.parseLong(matcher.group(2)),
-            matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3))));
+    return new EventId(
+        streamId,
+        Long.parseLong(matcher.group(2)),
+        matcher.group(3) == null ? 0 : Long.parseLong(matcher.group(3)));
   }
 
   /** Returns the event's {@code id} line. */

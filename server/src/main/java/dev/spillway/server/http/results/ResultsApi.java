@@ -11,6 +11,7 @@ import dev.spillway.server.api.ResultStreams.Window;
 import dev.spillway.server.api.ResultStreams.WindowPage;
 import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.cluster.CatalogLookup;
+import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.EventStreams;
 import dev.spillway.server.http.protocol.Json;
@@ -20,12 +21,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The read operations on views and system streams. Every handler blocks. */
 public final class ResultsApi {
+  public static final String LAST_EVENT_ID_PARAMETER = EventId.PARAMETER;
+
+  private static final Set<String> SYSTEM_STREAM_PARAMETERS =
+      Set.of("from", LAST_EVENT_ID_PARAMETER, AccessControl.TOKEN_PARAMETER);
   private static final String DEAD_LETTERS = ResultStreams.DEAD_LETTERS_NAME;
   private static final String WINDOW_RECEIPTS = ResultStreams.WINDOW_RECEIPTS_NAME;
   private static final Map<String, Integer> SYSTEM_STREAM_IDS =
@@ -60,7 +66,7 @@ public final class ResultsApi {
         output -> {
           subscriberCount.incrementAndGet();
           try {
-            new Subscription(node, feed, cursor).writeBody(output);
+            new Subscription(node, feed, cursor, request.getUser()).writeBody(output);
           } finally {
             subscriberCount.decrementAndGet();
           }
@@ -181,16 +187,20 @@ public final class ResultsApi {
         view.id(),
         gaps.getHistoryId(),
         writer,
-        previous -> previous.updateDefinition(node.getCluster().catalog(), request),
+        previous -> {
+          Subscription.checkUnexpired(request.getUser());
+          return previous.updateDefinition(node.getCluster().catalog(), request);
+        },
         gaps.skipLostTime(position.orElse(range.endMillis())),
         range);
   }
 
   private RowCursor openRowCursor(Request request, int streamId) {
     CatalogLookup.checkServing(node.getCluster());
-    if (request.getQuery().keySet().stream().anyMatch(name -> !name.equals("from"))) {
+    if (!SYSTEM_STREAM_PARAMETERS.containsAll(request.getQuery().keySet())) {
       throw ApiException.forInvalidRequest(
-          request.getPathParameter() + " accepts only the parameter from");
+          request.getPathParameter()
+              + " accepts only the parameter from, besides a token and a position");
     }
     SystemStream stream =
         new SystemStream(results, cache, request.getUser(), request.getPathParameter(), streamId);

@@ -1,10 +1,13 @@
 package dev.spillway.server.http.results;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.server.api.RowScope;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
 import java.util.BitSet;
@@ -13,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +24,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param filters a row must have one of the values in each column, or an error and no value there,
  *     so that a filter hides no failure
+ * @param scope null for a configured user. For a signed token, a row must also have one of these
+ *     values in each column, and errors that can concern other keys are hidden
  * @param orderColumn null for the stored order
  * @param isTimeOrder whether {@code orderColumn} is a timestamp
  */
 record RowQuery(
     Map<String, Set<ColumnValue>> filters,
+    @Nullable Map<String, Set<ColumnValue>> scope,
     @Nullable String orderColumn,
     boolean isTimeOrder,
     boolean isDescending,
@@ -33,11 +40,14 @@ record RowQuery(
   private static final String ERROR_MEMBER = "_error";
   private static final int VALUE_OVERHEAD_BYTES = 128;
 
-  static final RowQuery ALL = new RowQuery(Map.of(), null, false, false, NO_LIMIT);
+  static final RowQuery ALL = new RowQuery(Map.of(), null, null, false, false, NO_LIMIT);
+  static final String OMITTED_COUNT_MEMBER = "_omitted_group_count";
   static final String FILTER_PREFIX = "key.";
   static final String JSON_FILTER_PREFIX = "key_json.";
 
   static RowQuery parse(Request request, ViewDefinition view) {
+    RowScope rowScope = request.getUser().rowScope();
+    Map<String, Set<ColumnValue>> scope = rowScope == null ? null : parseScope(rowScope, view);
     Map<String, Set<ColumnValue>> filters = new HashMap<>();
     request
         .getQuery()
@@ -62,7 +72,34 @@ record RowQuery(
     boolean isTimeOrder =
         orderColumn != null && getColumnType(view, orderColumn).kind() == TypeKind.TIMESTAMP;
     int limit = request.findIntParameter("limit", 0, Integer.MAX_VALUE).orElse(NO_LIMIT);
-    return new RowQuery(Map.copyOf(filters), orderColumn, isTimeOrder, isDescending, limit);
+    return new RowQuery(Map.copyOf(filters), scope, orderColumn, isTimeOrder, isDescending, limit);
+  }
+
+  private static Map<String, Set<ColumnValue>> parseScope(RowScope rowScope, ViewDefinition view) {
+    Map<String, Set<ColumnValue>> valuesByColumn = new HashMap<>();
+    rowScope
+        .jsonValuesByColumn()
+        .forEach(
+            (column, texts) -> {
+              if (view.outputs().stream().noneMatch(output -> output.name().equals(column))) {
+                throw new ApiException(
+                    403,
+                    "forbidden",
+                    "the token is limited by the column '%s', which view %s does not have"
+                        .formatted(column, view.name()));
+              }
+              valuesByColumn.put(
+                  column,
+                  texts.stream()
+                      .map(text -> ColumnValue.parseJson("keys." + column, text))
+                      .collect(toUnmodifiableSet()));
+            });
+    return Map.copyOf(valuesByColumn);
+  }
+
+  /** Returns whether only a scan gives the number of matching rows. */
+  boolean isSelective() {
+    return !filters.isEmpty() || scope != null;
   }
 
   /**
@@ -75,7 +112,7 @@ record RowQuery(
     return view.outputs().stream()
         .filter(output -> output.expression() == Expression.Variable.ROW_NUMBER)
         .findFirst()
-        .map(rank -> new RowQuery(filters, rank.name(), false, false, limit))
+        .map(rank -> new RowQuery(filters, scope, rank.name(), false, false, limit))
         .orElse(this);
   }
 
@@ -83,11 +120,13 @@ record RowQuery(
   RowQuery reduceLimit(int selectedCount) {
     return limit == NO_LIMIT
         ? this
-        : new RowQuery(filters, orderColumn, isTimeOrder, isDescending, limit - selectedCount);
+        : new RowQuery(
+            filters, scope, orderColumn, isTimeOrder, isDescending, limit - selectedCount);
   }
 
   long getMemoryBytes() {
-    return filters.values().stream()
+    return Stream.concat(Stream.of(filters), Stream.ofNullable(scope))
+        .flatMap(valuesByColumn -> valuesByColumn.values().stream())
         .flatMap(Set::stream)
         .map(ColumnValue::text)
         .mapToLong(
@@ -113,14 +152,40 @@ record RowQuery(
     matches.set(0, rows.getRowCount());
     filters.forEach(
         (column, values) -> {
-          BitSet columnMatches = new BitSet();
-          values.forEach(value -> rows.findRows(column, value).forEach(columnMatches::set));
+          BitSet columnMatches = findValues(rows, column, values);
           rows.findRows(column, ColumnValue.NULL)
-              .filter(row -> !rows.readKey(row, ERROR_MEMBER).equals(ColumnValue.NULL))
+              .filter(row -> rows.hasMember(row, ERROR_MEMBER))
               .forEach(columnMatches::set);
           matches.and(columnMatches);
         });
+    if (scope != null) {
+      scope.forEach((column, values) -> matches.and(findValues(rows, column, values)));
+      Set<String> columns = scope.keySet();
+      for (int row = matches.nextSetBit(0); row >= 0; row = matches.nextSetBit(row + 1)) {
+        matches.set(row, isKeyKnown(rows, row, columns));
+      }
+    }
     return matches;
+  }
+
+  private static BitSet findValues(RowSet rows, String column, Set<ColumnValue> values) {
+    BitSet matches = new BitSet();
+    values.forEach(value -> rows.findRows(column, value).forEach(matches::set));
+    return matches;
+  }
+
+  /**
+   * A column also reads as NULL if it failed, or if the row's definition did not have it. A row
+   * that reports omitted groups names one of any key.
+   */
+  private static boolean isKeyKnown(RowSet rows, int row, Set<String> columns) {
+    if (!rows.hasMember(row, ERROR_MEMBER)) {
+      return columns.stream().allMatch(column -> rows.hasMember(row, column));
+    }
+    return columns.isEmpty()
+        || (!rows.hasMember(row, OMITTED_COUNT_MEMBER)
+            && columns.stream()
+                .noneMatch(column -> rows.readKey(row, column).equals(ColumnValue.NULL)));
   }
 
   private static DataType getColumnType(ViewDefinition view, String column) {

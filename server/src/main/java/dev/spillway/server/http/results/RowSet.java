@@ -153,6 +153,14 @@ final class RowSet {
     return readValue(row, column, MAX_KEY_BYTES).orElse(LONG_KEY);
   }
 
+  boolean hasMember(int row, String name) {
+    try (JsonParser parser = createParser(row)) {
+      return skipToValue(parser, name);
+    } catch (IOException e) {
+      throw new UncheckedIOException("result row " + row + " is not a JSON object", e);
+    }
+  }
+
   /** Returns nothing if the value's text has more than {@code maxBytes}. */
   Optional<ColumnValue> readValue(int row, String column, long maxBytes) {
     try (JsonParser parser = createParser(row)) {

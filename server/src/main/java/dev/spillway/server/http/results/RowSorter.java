@@ -72,8 +72,7 @@ final class RowSorter {
         page.readValue(row, column, maxBytes / 4).orElseThrow(this::createSizeError);
     ColumnValue value = query.isTimeOrder() ? stored.convertToTime() : stored;
     boolean isGroup =
-        !value.equals(ColumnValue.NULL)
-            || page.readKey(row, "_omitted_group_count").equals(ColumnValue.NULL);
+        !value.equals(ColumnValue.NULL) || !page.hasMember(row, RowQuery.OMITTED_COUNT_MEMBER);
     return new Candidate(isGroup, value, scannedCount + row, page.getRow(row));
   }
 

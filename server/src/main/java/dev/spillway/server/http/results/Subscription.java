@@ -1,7 +1,9 @@
 package dev.spillway.server.http.results;
 
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.RowScope;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.EventStreams;
@@ -31,8 +33,10 @@ final class Subscription implements Response.BodyWriter {
   private final NodeService node;
   private final PublicationFeed feed;
   private final Cursor cursor;
+  private final User user;
 
-  Subscription(NodeService node, PublicationFeed feed, Cursor cursor) {
+  Subscription(NodeService node, PublicationFeed feed, Cursor cursor, User user) {
+    this.user = user;
     this.node = node;
     this.feed = feed;
     this.cursor = cursor;
@@ -62,10 +66,20 @@ final class Subscription implements Response.BodyWriter {
         : new ApiException(410, "view_dropped", "the view was dropped");
   }
 
+  static void checkUnexpired(User user) {
+    RowScope scope = user.rowScope();
+    if (scope != null && scope.isExpired()) {
+      throw ApiException.forInvalidCredentials(
+          "the token expired at %s; resume with a new one and %s"
+              .formatted(scope.expiryTime(), EventId.PARAMETER));
+    }
+  }
+
   private void followStream(BodyOutput output) throws IOException, InterruptedException {
     long lastWriteNanos = System.nanoTime();
     while (true) {
       output.flush();
+      checkUnexpired(user);
       PublicationFeed.Snapshot snapshot = feed.getSnapshot(cursor.getEventId().streamId());
       if (cursor.writeEvents(snapshot, output)) {
         lastWriteNanos = System.nanoTime();

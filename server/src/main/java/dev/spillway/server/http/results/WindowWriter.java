@@ -1,5 +1,6 @@
 package dev.spillway.server.http.results;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.api.ResultStreams.Window;
@@ -72,15 +73,7 @@ final class WindowWriter {
     }
 
     void writeTo(BodyOutput output) throws IOException, InterruptedException {
-      output.write(
-          Json.encodeWithOpenArray(
-              Json.createObject()
-                  .put("view", view.name())
-                  .put("window_start", Json.formatTime(window.startMillis()))
-                  .put("window_end", Json.formatTime(window.endMillis()))
-                  .put("acknowledged_count", window.acknowledgedCount())
-                  .put("dead_letter_count", window.deadLetterCount()),
-              "rows"));
+      output.write(Json.encodeWithOpenArray(createHeader(), "rows"));
       long lastFlushNanos = System.nanoTime();
       while (hasNextPage()) {
         if (!offerPage(output)) {
@@ -94,14 +87,27 @@ final class WindowWriter {
       }
       // The count comes last, because a filter knows it only after the last page.
       output.write(
-          "],\"row_count\":"
-              + (query.filters().isEmpty() ? window.rowCount() : matchedCount)
-              + "}");
+          "],\"row_count\":" + (query.isSelective() ? matchedCount : window.rowCount()) + "}");
+    }
+
+    private ObjectNode createHeader() {
+      ObjectNode header =
+          Json.createObject()
+              .put("view", view.name())
+              .put("window_start", Json.formatTime(window.startMillis()))
+              .put("window_end", Json.formatTime(window.endMillis()));
+      if (query.scope() != null) {
+        // The counts cover the events of every key.
+        return header;
+      }
+      return header
+          .put("acknowledged_count", window.acknowledgedCount())
+          .put("dead_letter_count", window.deadLetterCount());
     }
 
     private boolean hasNextPage() {
       return scannedCount < window.rowCount()
-          && (remainingQuery.limit() > 0 || !query.filters().isEmpty());
+          && (remainingQuery.limit() > 0 || query.isSelective());
     }
 
     /**

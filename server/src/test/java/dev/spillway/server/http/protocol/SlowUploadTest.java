@@ -90,7 +90,7 @@ class SlowUploadTest {
     Route route = new Route(HttpMethod.POST, "/", null, false, List.of(), 4000, _ -> response);
     return new ServerContext(
         new RouteMatcher(List.of(route)),
-        new AccessControl(null, false, ""),
+        new AccessControl(null, false, "", CorsPolicy.NO_ORIGIN),
         new HttpLimits(10, 10, 4000, 1 << 20, HttpLimits.DEFAULTS.idleTimeout()),
         1,
         Runnable::run,

@@ -20,9 +20,9 @@ class RankOrderTest {
     ViewDefinition view =
         new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script).views().getFirst();
 
-    assertThat(new RowQuery(Map.of(), null, false, false, 3).withRankOrder(view))
-        .isEqualTo(new RowQuery(Map.of(), "n", false, false, 3));
-    assertThat(new RowQuery(Map.of(), "k", false, true, 3).withRankOrder(view).orderColumn())
+    assertThat(new RowQuery(Map.of(), null, null, false, false, 3).withRankOrder(view))
+        .isEqualTo(new RowQuery(Map.of(), null, "n", false, false, 3));
+    assertThat(new RowQuery(Map.of(), null, "k", false, true, 3).withRankOrder(view).orderColumn())
         .isEqualTo("k");
   }
 }
