@@ -45,7 +45,8 @@ final class UdfRemover {
         aggregate.function(),
         rewrite(aggregate.argument()),
         rewritePredicate(aggregate.filter()),
-        aggregate.type());
+        aggregate.type(),
+        aggregate.fraction());
   }
 
   private static Expression rewritePredicate(Expression predicate) {

@@ -30,26 +30,20 @@ final class ColumnReader {
       List<Column> columns,
       EpochUnit epochUnit,
       JsonDecoder decoder,
-      ValueVector arrivalTimes,
+      RecordOrigins origins,
       Function<Function<Expression, ValueVector>, ExpressionCompiler> createCompiler) {
     this.decoder = decoder;
     earlierRules = new EarlierInputRules(decoder);
-    int capacity = arrivalTimes.values.length;
+    int capacity = origins.getCapacity();
     rows = new Selection(capacity);
     reasonByRow = new String[capacity];
     decoder.declareColumns(columns);
     compiler =
         createCompiler.apply(
-            reference -> {
-              if (reference instanceof Expression.ColumnReference column) {
-                return decoder.bindColumn(columns.get(column.index()), capacity, epochUnit);
-              }
-              if (reference != Expression.Variable.ARRIVAL_TIME) {
-                throw new IllegalArgumentException(
-                    reference + " is not valid in a record expression");
-              }
-              return arrivalTimes;
-            });
+            reference ->
+                reference instanceof Expression.ColumnReference column
+                    ? decoder.bindColumn(columns.get(column.index()), capacity, epochUnit)
+                    : origins.getVector(reference));
   }
 
   /** Returns whether the record is valid. */

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
@@ -145,8 +146,9 @@ public final class Combiner {
       GroupTable table = tables.getTable(index);
       int[][] members = table.listGroupsByKeyGroup(keyGroupsByViewId.apply(view.id()));
       for (int keyGroup = 0; keyGroup < members.length; keyGroup++) {
-        for (int[] groups : table.sliceGroups(members[keyGroup], blockBytes)) {
-          EncodedState block = new EncodedState(view.id(), 0, 0, 0, 0, table.encodeGroups(groups));
+        var blocks = new GroupBlocks(table, blockBytes).encodeBlocks(members[keyGroup]);
+        while (blocks.hasNext()) {
+          EncodedState block = new EncodedState(view.id(), 0, 0, 0, 0, blocks.next());
           consumer.accept(view.id(), keyGroup, block.encode());
         }
       }

@@ -1,9 +1,11 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.SortedRuns;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,9 @@ final class PaneEncoder implements ResultEncoder.Content {
   private final GroupTable table;
   private final int[] groups;
   private int nextIndex;
+
+  /** The slices of the sets that were too large for the chunk of their groups. */
+  private Iterator<ByteBuffer> slices = Collections.emptyIterator();
 
   PaneEncoder(int viewId, GroupTable table, int[] groups) {
     this.groups = groups;
@@ -42,24 +47,37 @@ final class PaneEncoder implements ResultEncoder.Content {
 
   @Override
   public ResultEncoder.Piece encodeNext(int targetBytes) {
+    if (slices.hasNext()) {
+      return createPiece(slices.next(), 1);
+    }
     int remainingCount = groups.length - nextIndex;
     if (remainingCount == 0) {
       return new ResultEncoder.Piece(ByteBuffer.allocate(0), 0, true, 0);
     }
     long averageBytes = Math.ceilDiv(table.getMemoryBytes(), table.getGroupCount());
     int groupCount = Math.clamp(targetBytes / Math.max(1, averageBytes), 1, remainingCount);
-    ByteBuffer encoded = encodeGroups(groupCount);
+    ByteBuffer encoded = encodeGroups(groupCount, targetBytes);
     // Groups with long strings can be far above the average.
     while (encoded.remaining() > 2L * targetBytes && groupCount > 1) {
       groupCount /= 2;
-      encoded = encodeGroups(groupCount);
+      encoded = encodeGroups(groupCount, targetBytes);
     }
+    slices = new GroupBlocks(table, targetBytes).encodeLargeSets(listNextGroups(groupCount));
     nextIndex += groupCount;
-    ByteBuffer bytes = new EncodedState(viewId, 0, 0, 0, 0, encoded).encode();
-    return new ResultEncoder.Piece(bytes, groupCount, groupCount == remainingCount, 0);
+    return createPiece(encoded, groupCount);
   }
 
-  private ByteBuffer encodeGroups(int groupCount) {
-    return table.encodeGroups(Arrays.copyOfRange(groups, nextIndex, nextIndex + groupCount));
+  private ResultEncoder.Piece createPiece(ByteBuffer encodedGroups, int groupCount) {
+    ByteBuffer bytes = new EncodedState(viewId, 0, 0, 0, 0, encodedGroups).encode();
+    boolean isLast = nextIndex == groups.length && !slices.hasNext();
+    return new ResultEncoder.Piece(bytes, groupCount, isLast, 0);
+  }
+
+  private ByteBuffer encodeGroups(int groupCount, int maxSetBytes) {
+    return table.encodeWithoutLargeSets(listNextGroups(groupCount), maxSetBytes);
+  }
+
+  private int[] listNextGroups(int groupCount) {
+    return Arrays.copyOfRange(groups, nextIndex, nextIndex + groupCount);
   }
 }

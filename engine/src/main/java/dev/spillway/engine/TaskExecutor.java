@@ -10,7 +10,6 @@ import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.LengthBound;
@@ -22,7 +21,6 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
-import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +55,7 @@ public final class TaskExecutor {
   private final TablePlan plan;
   private final ByteArena arena = new ByteArena(64 << 10);
   private final RecordBatchReader reader = new RecordBatchReader(arena);
-  private final ValueVector arrivalTimes;
+  private final RecordOrigins origins;
 
   /** The first one has all columns, and the others the {@link TablePlan#earlierColumns}. */
   private final ColumnReader[] columnReaders;
@@ -98,7 +96,7 @@ public final class TaskExecutor {
     callsUdf = plan.callsUdf();
     vectorCount = countVectors(plan);
     vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
-    arrivalTimes = new ValueVector(DataType.TIMESTAMP, arena, vectorCapacity);
+    origins = new RecordOrigins(arena, vectorCapacity);
     Map<Integer, ColumnReader> readerByColumnCount =
         createColumnReaders(udfs, callsUdf ? null : compilerThread);
     columnReaders = readerByColumnCount.values().toArray(new ColumnReader[0]);
@@ -131,7 +129,7 @@ public final class TaskExecutor {
             columns,
             epochUnit,
             new JsonDecoder(arena, compilerThread),
-            arrivalTimes,
+            origins,
             inputs ->
                 new ExpressionCompiler(
                     arena, vectorCapacity, MAX_CACHE_BYTES, epochUnit, udfs, inputs));
@@ -143,7 +141,7 @@ public final class TaskExecutor {
               columns.subList(0, earlier.columnCount()),
               epochUnit,
               new JsonDecoder(arena, compilerThread),
-              arrivalTimes,
+              origins,
               inputs -> first.compiler.createSibling(vectorCapacity, inputs, null)));
     }
     return readers;
@@ -276,7 +274,7 @@ public final class TaskExecutor {
       } else if (reason != null) {
         output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));
       } else {
-        arrivalTimes.values[rowCount] = range.arrivalMillis();
+        origins.setRow(rowCount, range, recordIndex);
         rangeIndexByRow[rowCount] = rangeIndex;
         recordIndexByRow[rowCount] = recordIndex;
         textByRow[rowCount++] = text;

@@ -46,8 +46,8 @@ public final class WindowMerger {
       (int) Math.min(512 << 20, (16 << 20) + Runtime.getRuntime().maxMemory() / 10);
 
   /**
-   * A top-k with partition keys can keep every group, each with an entry, a sort key and a heap of
-   * its own. Without them, its limit bounds the entries.
+   * A top-k with partition keys or ties can keep every group, each with an entry, a sort key and a
+   * list of its own. Without them, its limit bounds the entries.
    */
   private static final long RANKING_BYTES_PER_GROUP = 200;
 
@@ -116,6 +116,7 @@ public final class WindowMerger {
       extended.addRun((GroupTable) state, store);
       runs = extended;
       state = new GroupTable(view);
+      setHelperThreads(helperThreads);
     }
   }
 
@@ -179,10 +180,10 @@ public final class WindowMerger {
 
   /** Returns the memory of the state that is not spilled, and of what ranking it will allocate. */
   public long getMemoryBytes() {
-    boolean isRankedByPartition =
-        view != null && view.topK().filter(topK -> !topK.partitionKeys().isEmpty()).isPresent();
+    boolean canRankAllGroups =
+        view != null && view.topK().filter(topK -> !topK.isBoundedByLimit()).isPresent();
     return state.getMemoryBytes()
-        + (isRankedByPartition ? RANKING_BYTES_PER_GROUP * state.getKeyCount() : 0);
+        + (canRankAllGroups ? RANKING_BYTES_PER_GROUP * state.getKeyCount() : 0);
   }
 
   /** Returns at least the length of the strings of any one group that is not spilled. */
@@ -234,9 +235,12 @@ public final class WindowMerger {
     omittedGroupCount += candidates.omittedGroupCount();
   }
 
-  /** Lets {@code threads} share the encoding of a result with many rows, if they are idle. */
+  /** Lets {@code threads} share large sets and the encoding of many rows, if they are idle. */
   public void setHelperThreads(List<? extends Executor> threads) {
     helperThreads = threads;
+    if (state instanceof GroupTable table) {
+      table.setHelperThreads(threads);
+    }
   }
 
   /** Ends the merge. The rows are the same however the records were split and merged. */

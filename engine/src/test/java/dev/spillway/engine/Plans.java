@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
@@ -42,7 +43,7 @@ final class Plans {
   }
 
   static Aggregate createAggregate(AggregateFunction function, Expression argument) {
-    DataType type = function == AggregateFunction.COUNT ? DataType.BIGINT : argument.type();
+    DataType type = function.name().contains("COUNT") ? DataType.BIGINT : argument.type();
     if (function == AggregateFunction.SUM && type.equals(DataType.BIGINT)) {
       type = DataType.decimal(38, 0);
     }
@@ -121,6 +122,16 @@ final class Plans {
       }
       topK = Optional.of(new TopK(List.of(partitionKeys), order, limit, Literal.TRUE));
       return addOutput("rank", Expression.Variable.ROW_NUMBER);
+    }
+
+    /** Requires {@link #setTopK}. Groups then tie if their first sort key is equal. */
+    ViewBuilder setRankFunction(RankFunction function) {
+      topK =
+          topK.map(
+              old ->
+                  new TopK(
+                      old.partitionKeys(), old.sortKeys(), old.limit(), old.filter(), function, 1));
+      return this;
     }
 
     /** Requires {@link #setTopK}. */

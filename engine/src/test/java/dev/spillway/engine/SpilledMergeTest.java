@@ -12,11 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.spillway.engine.Plans.ViewBuilder;
+import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.spill.BlockStore;
@@ -63,9 +65,29 @@ class SpilledMergeTest {
             new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(2, 0),
             new ViewBuilder(List.of(SCORE, NAME), COUNT_ALL).setTopK(1, 0),
             new ViewBuilder(List.of(ID, NAME), COUNT_ALL).setTopK(1, 1, 0),
+            new ViewBuilder(List.of(ID), COUNT_ALL).setTopK(40).setRankFunction(RankFunction.RANK),
+            new ViewBuilder(List.of(ID, SCORE), COUNT_ALL)
+                .setTopK(2, 1)
+                .setRankFunction(RankFunction.DENSE_RANK),
+            new ViewBuilder(List.of(), listSetAggregates()),
+            new ViewBuilder(List.of(SCORE), listSetAggregates()),
+            new ViewBuilder(List.of(SCORE), listSetAggregates()).setTopK(7),
             addFailingRankFilter(new ViewBuilder(List.of(ID, NAME), COUNT_ALL), 1),
             addFailingRankFilter(new ViewBuilder(List.of(ID, NAME), COUNT_ALL), 7))
         .map(Plans::createPlan);
+  }
+
+  /** Their sets exceed a block in one task without keys, and in the merge of runs with keys. */
+  private static Aggregate[] listSetAggregates() {
+    return new Aggregate[] {
+      createAggregate(AggregateFunction.COUNT_DISTINCT, ID),
+      COUNT_ALL,
+      createAggregate(AggregateFunction.COUNT_DISTINCT, NAME),
+      createAggregate(AggregateFunction.APPROX_COUNT_DISTINCT, AMOUNT),
+      new Aggregate(
+          AggregateFunction.PERCENTILE, ID, Expression.Literal.TRUE, DataType.DOUBLE, 0.7),
+      createAggregate(AggregateFunction.VAR_SAMP, SCORE)
+    };
   }
 
   @ParameterizedTest

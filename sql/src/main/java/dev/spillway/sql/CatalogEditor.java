@@ -362,7 +362,7 @@ final class CatalogEditor {
     String name = getSimpleName(statement).toLowerCase(Locale.ROOT);
     String upperName = name.toUpperCase(Locale.ROOT);
     boolean isBuiltin =
-        BuiltinFunctions.find(upperName) != null || Aggregation.isAggregateName(upperName);
+        BuiltinFunctions.find(upperName) != null || AggregateBinder.isAggregateName(upperName);
     // A function that is older than the built-in one of its name can still be replaced.
     if (isBuiltin && initial.findFunction(name).isEmpty()) {
       throw new SqlException(

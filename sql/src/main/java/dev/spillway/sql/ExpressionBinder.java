@@ -40,20 +40,7 @@ final class ExpressionBinder {
   }
 
   private static final Set<String> UNSUPPORTED_AGGREGATES =
-      Set.of(
-          "APPROX_COUNT_DISTINCT",
-          "ARRAY_AGG",
-          "COLLECT",
-          "FIRST_VALUE",
-          "LAST_VALUE",
-          "LISTAGG",
-          "PERCENTILE",
-          "STDDEV",
-          "STDDEV_POP",
-          "STDDEV_SAMP",
-          "VARIANCE",
-          "VAR_POP",
-          "VAR_SAMP");
+      Set.of("ARRAY_AGG", "COLLECT", "LISTAGG");
 
   private final Catalog catalog;
   private final UserFunctions userFunctions;
@@ -186,7 +173,8 @@ final class ExpressionBinder {
       }
       case OVER ->
           throw new SqlException(
-              call, "OVER is supported only as ROW_NUMBER() in the SELECT list or in QUALIFY");
+              call,
+              "OVER is supported only as ROW_NUMBER(), RANK() or DENSE_RANK() in the SELECT list or in QUALIFY");
       default -> {
         Expression timeCall = new TimeUnitBinder(this).tryBindCall(call);
         yield timeCall != null ? timeCall : bindFunction(call);
@@ -315,7 +303,7 @@ final class ExpressionBinder {
   }
 
   private Expression bindFunction(SqlCall call) {
-    if (Aggregation.isAggregate(call)) {
+    if (AggregateBinder.isAggregate(call)) {
       throw new SqlException(
           call,
           "an aggregate is allowed only in SELECT and HAVING of a query with GROUP BY, and not inside another aggregate");
@@ -341,7 +329,7 @@ final class ExpressionBinder {
       throw new SqlException(
               call,
               UNSUPPORTED_AGGREGATES.contains(name)
-                  ? "aggregate " + name + " is not supported; use COUNT, SUM, MIN, MAX or AVG"
+                  ? "aggregate " + name + " is not supported; add the value to GROUP BY instead"
                   : "function or operator "
                       + name
                       + " is unknown or not supported; use a built-in one, or CREATE FUNCTION")

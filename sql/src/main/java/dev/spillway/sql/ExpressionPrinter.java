@@ -46,11 +46,22 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
   }
 
   String print(Aggregate aggregate) {
-    boolean isRowCount =
-        aggregate.function() == AggregateFunction.COUNT
-            && aggregate.argument().equals(Literal.TRUE);
+    List<Expression> values =
+        aggregate.argument() instanceof Call tuple && tuple.function() == ScalarFunction.TUPLE
+            ? tuple.arguments()
+            : List.of(aggregate.argument());
+    AggregateFunction function = aggregate.function();
     String call =
-        aggregate.function() + "(" + (isRowCount ? "*" : print(aggregate.argument())) + ")";
+        switch (function) {
+          case COUNT_DISTINCT -> "COUNT(DISTINCT " + printAll(values) + ")";
+          case PERCENTILE, APPROX_PERCENTILE ->
+              function + "(" + printAll(values) + ", " + aggregate.fraction() + ")";
+          case FIRST_VALUE, LAST_VALUE -> function + "(" + print(values.getLast()) + ")";
+          default ->
+              function == AggregateFunction.COUNT && values.equals(List.of(Literal.TRUE))
+                  ? "COUNT(*)"
+                  : function + "(" + printAll(values) + ")";
+        };
     return aggregate.filter().equals(Literal.TRUE)
         ? call
         : call + " FILTER (WHERE " + print(aggregate.filter()) + ")";

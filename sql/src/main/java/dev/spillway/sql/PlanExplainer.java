@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
@@ -109,10 +110,13 @@ final class PlanExplainer {
   }
 
   private void addTopK(TopK topK) {
-    String order = ExpressionPrinter.join(topK.sortKeys(), this::printSortKey, ", ");
+    String order =
+        ExpressionPrinter.join(
+            topK.sortKeys().subList(0, topK.orderKeyCount()), this::printSortKey, ", ");
+    String ties = topK.function() == RankFunction.ROW_NUMBER ? "" : ", as " + topK.function();
     String partition =
         topK.partitionKeys().isEmpty() ? "" : " per [" + printKeys(topK.partitionKeys()) + "]";
-    String description = "first " + topK.limit() + partition + " by " + order;
+    String description = "first " + topK.limit() + partition + " by " + order + ties;
     if (view.getDistribution().isRanked()) {
       addOperator("TopKCandidates", description);
       addOperator(

@@ -326,7 +326,7 @@ final class QueryBinder {
           createBinder(output)
               .withRule(
                   node ->
-                      node.getKind() == SqlKind.OVER || Aggregation.isAggregate(node)
+                      node.getKind() == SqlKind.OVER || AggregateBinder.isAggregate(node)
                           ? selectBinder.bindValue(node)
                           : null);
       addFilter(view, qualifyBinder, "QUALIFY", select.getQualify());
@@ -385,7 +385,7 @@ final class QueryBinder {
         || select.getHaving() != null
         || select.getSelectList().stream()
             .map(QueryBinder::removeAlias)
-            .anyMatch(Aggregation::isAggregate);
+            .anyMatch(AggregateBinder::isAggregate);
   }
 
   private Aggregation bindGroupBy(

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
 import java.util.ArrayList;
@@ -19,16 +20,17 @@ import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 
-/** A {@code ROW_NUMBER() OVER (...)} on the groups of a window. */
-record Ranking(SqlNode source, List<Integer> partitionKeys, List<SortKey> sortKeys) {
+/** A {@code ROW_NUMBER() OVER (...)} or a rank on the groups of a window. See {@link TopK}. */
+record Ranking(
+    SqlNode source,
+    RankFunction function,
+    List<Integer> partitionKeys,
+    List<SortKey> sortKeys,
+    int orderKeyCount) {
   static final int MAX_LIMIT = 100_000;
 
   static Ranking bind(SqlCall over, ExpressionBinder groupBinder, List<Expression> groupKeys) {
-    if (!(over.operand(0) instanceof SqlCall function)
-        || !ExpressionBinder.getName(function).equals("ROW_NUMBER")) {
-      throw new SqlException(over, "ROW_NUMBER() is the only function supported with OVER");
-    }
-    BuiltinFunctions.checkArity(function, 0, 0);
+    RankFunction function = bindFunction(over);
     if (!(over.operand(1) instanceof SqlWindow window)
         || window.getRefName() != null
         || window.getLowerBound() != null
@@ -45,11 +47,28 @@ record Ranking(SqlNode source, List<Integer> partitionKeys, List<SortKey> sortKe
         sortKeys.add(new SortKey(key, false, true));
       }
     }
-    return new Ranking(over, bindPartitionKeys(window, groupBinder), sortKeys);
+    int orderKeyCount =
+        function == RankFunction.ROW_NUMBER ? sortKeys.size() : window.getOrderList().size();
+    return new Ranking(
+        over, function, bindPartitionKeys(window, groupBinder), sortKeys, orderKeyCount);
+  }
+
+  private static RankFunction bindFunction(SqlCall over) {
+    for (RankFunction function : RankFunction.values()) {
+      if (over.operand(0) instanceof SqlCall call
+          && ExpressionBinder.getName(call).equals(function.name())) {
+        BuiltinFunctions.checkArity(call, 0, 0);
+        return function;
+      }
+    }
+    throw new SqlException(over, "OVER supports only ROW_NUMBER(), RANK() and DENSE_RANK()");
   }
 
   boolean hasSameOrder(Ranking other) {
-    return partitionKeys.equals(other.partitionKeys) && sortKeys.equals(other.sortKeys);
+    return function == other.function
+        && orderKeyCount == other.orderKeyCount
+        && partitionKeys.equals(other.partitionKeys)
+        && sortKeys.equals(other.sortKeys);
   }
 
   /** Takes the limit from the conditions that apply after ranking, and keeps the others. */
@@ -68,10 +87,17 @@ record Ranking(SqlNode source, List<Integer> partitionKeys, List<SortKey> sortKe
     if (limit < 1 || limit > MAX_LIMIT) {
       throw new SqlException(
           source,
-          "ROW_NUMBER needs a condition such as row_num <= 10, with a limit from 1 to "
+          function
+              + " needs a condition such as row_num <= 10, with a limit from 1 to "
               + MAX_LIMIT);
     }
-    return new TopK(partitionKeys, sortKeys, (int) limit, Expressions.conjoin(residual));
+    return new TopK(
+        partitionKeys,
+        sortKeys,
+        (int) limit,
+        Expressions.conjoin(residual),
+        function,
+        orderKeyCount);
   }
 
   /** {@code isEquivalent} if the condition says no more than {@code row number <= limit}. */

@@ -80,17 +80,17 @@ final class ViewBuilder {
         && !groupExpressions.contains(Variable.WINDOW_END)) {
       throw new SqlException(source, "GROUP BY must include window_start and window_end");
     }
-    aggregation = new Aggregation(recordBinder, windowMillis, groupExpressions);
+    aggregation = new Aggregation(recordBinder, windowMillis, groupExpressions, unnest != null);
     return aggregation;
   }
 
   void addRanking(SqlCall over, ExpressionBinder groupBinder) {
     if (aggregation == null) {
-      throw new SqlException(over, "ROW_NUMBER ranks groups, so its input needs a GROUP BY");
+      throw new SqlException(over, "OVER ranks groups, so its input needs a GROUP BY");
     }
     Ranking added = Ranking.bind(over, groupBinder, aggregation.getKeys());
     if (ranking != null && !(rankFilters.isEmpty() && ranking.hasSameOrder(added))) {
-      throw new SqlException(over, "a view supports one ROW_NUMBER");
+      throw new SqlException(over, "a view supports one ROW_NUMBER, RANK or DENSE_RANK");
     }
     ranking = added;
   }
@@ -106,15 +106,10 @@ final class ViewBuilder {
         .forEach(entry -> Collections.addAll(inputs, entry.argument(), entry.filter()));
     // The rewriting below copies each shared subexpression, so the size is also checked before it.
     SizeLimit.check(source, inputs);
-    List<Aggregate> aggregates = new ArrayList<>();
-    for (Aggregate aggregate : aggregation.getAggregates()) {
-      aggregates.add(
-          new Aggregate(
-              aggregate.function(),
-              toRecordExpression(aggregate.argument()),
-              toRecordExpression(aggregate.filter()),
-              aggregate.type()));
-    }
+    List<Aggregate> aggregates =
+        aggregation.getAggregates().stream()
+            .map(aggregate -> aggregate.mapExpressions(this::toRecordExpression))
+            .toList();
     List<Expression> conditions = Expressions.getConjuncts(Expressions.conjoin(recordFilters));
     List<Expression> recordConditions =
         conditions.stream()

@@ -1,5 +1,6 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.sql.RandomExpressions.Sql;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,26 +11,29 @@ import java.util.stream.IntStream;
 
 /** A random windowed aggregation, optionally with WHERE, HAVING and top-k, in both dialects. */
 final class RandomQuery {
-  /** {@code leaves} are the joined columns by type, as in {@link RandomExpressions}. */
+  /**
+   * {@code leaves} are the joined columns by type, as in {@link RandomExpressions}. In DuckDB, the
+   * columns rowid and n give the order of the rows.
+   */
   private record Source(String spillway, String duckDb, Map<Character, String> leaves) {}
 
   private static final List<Source> UNNESTING_SOURCES =
       List.of(
           new Source(
               "$windows CROSS JOIN UNNEST(items)",
-              "(SELECT *, UNNEST(items, recursive := true) FROM events)",
+              "(SELECT *, rowid, UNNEST(items, recursive := true), GENERATE_SUBSCRIPTS(items, 1) AS n FROM events)",
               Map.of('I', "quantity", 'S', "sku")),
           new Source(
               "$windows, UNNEST(sizes) WITH ORDINALITY AS u (size, n)",
-              "(SELECT *, UNNEST(sizes) AS size, GENERATE_SUBSCRIPTS(sizes, 1) AS n FROM events)",
+              "(SELECT *, rowid, UNNEST(sizes) AS size, GENERATE_SUBSCRIPTS(sizes, 1) AS n FROM events)",
               Map.of('I', "u.size => size; n")),
           new Source(
               "$windows LEFT JOIN UNNEST(sizes) AS size ON TRUE",
-              "(SELECT *, UNNEST(IF(LEN(sizes) > 0, sizes, [NULL])) AS size FROM events)",
+              "(SELECT *, rowid, UNNEST(IF(LEN(sizes) > 0, sizes, [NULL])) AS size, GENERATE_SUBSCRIPTS(sizes, 1) AS n FROM events)",
               Map.of('I', "size")),
           new Source(
               "$windows, UNNEST(labels) AS u (name, label)",
-              "(SELECT *, UNNEST(MAP_KEYS(labels)) AS name, UNNEST(MAP_VALUES(labels)) AS label FROM events)",
+              "(SELECT *, rowid, UNNEST(MAP_KEYS(labels)) AS name, UNNEST(MAP_VALUES(labels)) AS label, GENERATE_SUBSCRIPTS(MAP_KEYS(labels), 1) AS n FROM events)",
               Map.of('S', "name; label")));
 
   private final Source source;
@@ -43,7 +47,7 @@ final class RandomQuery {
     source =
         random.nextInt(3) == 0
             ? UNNESTING_SOURCES.get(random.nextInt(UNNESTING_SOURCES.size()))
-            : new Source("$windows", "events", Map.of());
+            : new Source("$windows", "(SELECT *, rowid, 0 AS n FROM events)", Map.of());
     expressions = new RandomExpressions(random, source.leaves());
     for (int count = random.nextInt(4); count > 0; count--) {
       keys.add(
@@ -97,15 +101,62 @@ final class RandomQuery {
                 " FILTER (WHERE %s)", expressions.generate(expressions.pickType("BBBG"), 2))
             : Sql.format("");
     Sql anyValue = expressions.generate(expressions.pickType(RandomExpressions.TYPES), 3);
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(13)) {
       case 0 -> Sql.format("COUNT(*)%s", filter);
       case 1 -> Sql.format("COUNT(%s)%s", anyValue, filter);
       case 2 -> Sql.format("MIN(%s)%s", anyValue, filter);
       case 3 -> Sql.format("MAX(%s)%s", anyValue, filter);
       case 4 -> generateAverage(filter);
+      case 5 -> Sql.format("COUNT(DISTINCT %s)%s", anyValue, filter);
+      case 6 -> generatePairCount(anyValue, filter);
+      case 7 -> generatePercentile(filter);
+      case 8 -> generateVariance(filter);
+      case 9, 10 -> generateFirstOrLast(anyValue, filter);
       default ->
           Sql.format("SUM(%s)%s", expressions.generate(expressions.pickType("ILFDW"), 3), filter);
     };
+  }
+
+  private Sql generatePairCount(Sql first, Sql filter) {
+    Sql second = expressions.generate(expressions.pickType(RandomExpressions.TYPES), 1);
+    return new Sql(
+        Sql.format("COUNT(DISTINCT %s, %s)%s", first, second, filter).spillway(),
+        "COUNT(DISTINCT IF(%1$s IS NULL OR %2$s IS NULL, NULL, ROW(%1$s, %2$s)))%3$s"
+            .formatted(first.duckDb(), second.duckDb(), filter.duckDb()));
+  }
+
+  /** With these values and fractions, each step of an interpolation is exact. */
+  private Sql generatePercentile(Sql filter) {
+    Sql value = expressions.generate(expressions.pickType("IF"), 1);
+    double fraction = random.nextInt(9) / 8.0;
+    return new Sql(
+        "PERCENTILE(%s, %s)%s".formatted(value.spillway(), fraction, filter.spillway()),
+        "QUANTILE_CONT(%s::DOUBLE, %s)%s".formatted(value.duckDb(), fraction, filter.duckDb()));
+  }
+
+  /** DuckDB rounds each step of a variance, so the exact value comes from its sums. */
+  private Sql generateVariance(Sql filter) {
+    Sql value = expressions.generate(expressions.pickType("IF"), 0);
+    String name =
+        List.of("VAR_POP", "VAR_SAMP", "VARIANCE", "STDDEV_POP", "STDDEV_SAMP", "STDDEV")
+            .get(random.nextInt(6));
+    String variance =
+        ("(COUNT(%1$s)%2$s * SUM(%1$s * %1$s)%2$s - SUM(%1$s)%2$s * SUM(%1$s)%2$s)::DOUBLE"
+                + " / NULLIF(COUNT(%1$s)%2$s * (COUNT(%1$s)%2$s - %3$d), 0)")
+            .formatted(value.duckDb(), filter.duckDb(), name.endsWith("POP") ? 0 : 1);
+    return new Sql(
+        Sql.format(name + "(%s)%s", value, filter).spillway(),
+        name.startsWith("STDDEV") ? "SQRT(" + variance + ")" : variance);
+  }
+
+  private Sql generateFirstOrLast(Sql value, Sql filter) {
+    boolean isFirst = random.nextBoolean();
+    return Sql.format(
+        "%s(%s%s)%s",
+        new Sql(isFirst ? "FIRST_VALUE" : "LAST_VALUE", "ANY_VALUE"),
+        value,
+        new Sql("", isFirst ? " ORDER BY rowid, n" : " ORDER BY rowid DESC, n DESC"),
+        filter);
   }
 
   /** DuckDB averages in floating point, so the exact value comes from integer division. */
@@ -151,7 +202,7 @@ final class RandomQuery {
                     : "")));
   }
 
-  /** Only DuckDB's query spells out the tie-breaking by group key. */
+  /** Only DuckDB's query spells out that ROW_NUMBER breaks ties by group key. */
   private Sql addTopK(Sql grouped) {
     String partition =
         keys.size() > 1 && random.nextBoolean() ? ", key" + random.nextInt(keys.size()) : "";
@@ -162,9 +213,13 @@ final class RandomQuery {
         IntStream.range(0, keys.size())
             .mapToObj(index -> ", key" + index)
             .collect(Collectors.joining());
+    List<RankFunction> functions = List.of(RankFunction.values());
+    RankFunction function = functions.get(random.nextInt(functions.size()));
     String condition = List.of("<= ", "< 1", "= ", "BETWEEN 2 AND ").get(random.nextInt(4));
     return Sql.format(
-        "SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY %s"
+        "SELECT * FROM (SELECT *, "
+            + function
+            + "() OVER (PARTITION BY %s"
             + partition
             + " ORDER BY "
             + order
@@ -172,7 +227,7 @@ final class RandomQuery {
             + condition
             + (1 + random.nextInt(9)),
         new Sql("window_end", "zero"),
-        new Sql("", tieBreakers),
+        new Sql("", function == RankFunction.ROW_NUMBER ? tieBreakers : ""),
         grouped);
   }
 }

@@ -86,8 +86,16 @@ class RefusalTest {
       SELECT k + ^i FROM $windows $group, k --> column i must be in GROUP BY
       SELECT ^* FROM $windows $group, k --> column tag must be in GROUP BY
       SELECT k FROM $windows $group, ^1 --> does not take a column number
-      SELECT ^COUNT(DISTINCT k) FROM $windows $group --> COUNT(DISTINCT ...) is not supported
-      SELECT ^STDDEV_POP(d) FROM $windows $group --> aggregate STDDEV_POP is not supported
+      SELECT ^VAR_POP(DISTINCT k) FROM $windows $group --> VAR_POP(DISTINCT ...) is not supported
+      SELECT ^LISTAGG(s) FROM $windows $group --> aggregate LISTAGG is not supported
+      SELECT COUNT(DISTINCT k, ^items) FROM $windows $group --> use UNNEST
+      SELECT STDDEV_POP(^s) FROM $windows $group --> must be a number, but is STRING
+      SELECT PERCENTILE(^ts, 0.5) FROM $windows $group --> must be a number, but is TIMESTAMP
+      SELECT PERCENTILE(d, ^95) FROM $windows $group --> must be a literal from 0 to 1
+      SELECT APPROX_PERCENTILE(d, ^d) FROM $windows $group --> must be a literal from 0 to 1
+      SELECT PERCENTILE(d, ^ARRAY[0.5, 0.9]) FROM $windows $group --> once for each percentage
+      SELECT ^PERCENTILE(d) FROM $windows $group --> the argument count of PERCENTILE is 1, expected 2
+      SELECT FIRST_VALUE(s) ^RESPECT NULLS FROM $windows $group --> RESPECT NULLS is not supported
       SELECT SUM(^MAX(i)) FROM $windows $group --> not inside another aggregate
       SELECT SUM(^s) FROM $windows $group --> must be a number, but is STRING
       ^SELECT k, COUNT(*) AS k FROM $windows $group, k --> two columns named k
@@ -111,7 +119,7 @@ class RefusalTest {
       SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> needs a condition such as
       SELECT ROW_NUMBER() OVER ^(ORDER BY k) FROM $windows $group, k --> PARTITION BY must include window_start
       SELECT ROW_NUMBER() OVER (PARTITION BY window_end, ^COUNT(*) ORDER BY k) FROM $windows $group, k --> only the window bounds and group keys
-      SELECT ^RANK() OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> ROW_NUMBER() is the only function
+      SELECT ^LAG(k) OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> OVER supports only ROW_NUMBER(), RANK() and DENSE_RANK()
       SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows --> its input needs a GROUP BY
       """)
   void refusesQuery(String query, String reason) {

@@ -2,19 +2,25 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.sketch.SketchAccumulator;
+import dev.spillway.engine.aggregate.values.DistinctAccumulator;
+import dev.spillway.engine.aggregate.values.PercentileAccumulator;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.List;
+import java.util.concurrent.Executor;
 
 /**
  * The state of one aggregate for all groups. Adding and merging are commutative and associative,
  * bit for bit, so a result does not depend on how its input was split.
  */
-interface Accumulator {
+public interface Accumulator {
   static Accumulator create(Aggregate aggregate) {
     boolean isMaximum = aggregate.function() == AggregateFunction.MAX;
     return switch (aggregate.function()) {
@@ -26,7 +32,16 @@ interface Accumulator {
       case MIN, MAX ->
           KeyEncoding.isFixedWidth(aggregate.type())
               ? new LongExtremeAccumulator(isMaximum)
-              : new BytesExtremeAccumulator(isMaximum);
+              : new BytesExtremeAccumulator(isMaximum, List.of());
+      case COUNT_DISTINCT -> new DistinctAccumulator(aggregate.argument().type());
+      case APPROX_COUNT_DISTINCT -> new SketchAccumulator();
+      case PERCENTILE, APPROX_PERCENTILE -> new PercentileAccumulator(aggregate);
+      case VAR_POP -> new VarianceAccumulator(aggregate.argument().type(), false);
+      case VAR_SAMP -> new VarianceAccumulator(aggregate.argument().type(), true);
+      case FIRST_VALUE, LAST_VALUE ->
+          new BytesExtremeAccumulator(
+              aggregate.function() == AggregateFunction.LAST_VALUE,
+              aggregate.argument().arguments().stream().map(Expression::type).toList());
     };
   }
 
@@ -34,6 +49,9 @@ interface Accumulator {
   void grow(int capacity);
 
   long getMemoryBytes();
+
+  /** Lets {@code threads} share the merge of a large group, if they are idle. */
+  default void setHelperThreads(List<? extends Executor> threads) {}
 
   /** Adds the selected rows, none of which has failed. */
   void addRows(ValueVector input, Selection selection, int[] groupByRow);

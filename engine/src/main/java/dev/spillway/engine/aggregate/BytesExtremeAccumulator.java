@@ -11,18 +11,26 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** MIN or MAX of strings or wide decimals, which it keeps in {@link KeyEncoding}. */
+/**
+ * MIN or MAX of strings or wide decimals, which it keeps in {@link KeyEncoding}. FIRST_VALUE and
+ * LAST_VALUE are the MIN and MAX of tuples in that encoding, and return the last field.
+ */
 final class BytesExtremeAccumulator implements Accumulator {
   private static final int ARRAY_HEADER_BYTES = 20;
   private static final byte[] NO_VALUE = new byte[0];
 
   private final int direction;
+
+  /** The types of the fields if the arguments are tuples, and otherwise empty. */
+  private final List<DataType> tupleTypes;
+
   private final ByteArena scratch = new ByteArena(64);
   private byte[][] extremes = new byte[0][];
   private long valueBytes;
   private int maxValueBytes;
 
-  BytesExtremeAccumulator(boolean isMaximum) {
+  BytesExtremeAccumulator(boolean isMaximum, List<DataType> tupleTypes) {
+    this.tupleTypes = tupleTypes;
     direction = isMaximum ? 1 : -1;
   }
 
@@ -44,7 +52,11 @@ final class BytesExtremeAccumulator implements Accumulator {
       int row = selection.rows[index];
       if (!input.isAbsent(row)) {
         scratch.setSize(0);
-        KeyEncoding.append(scratch, input, row);
+        if (tupleTypes.isEmpty()) {
+          KeyEncoding.append(scratch, input, row);
+        } else {
+          var _ = scratch.append(input.arena, input.values[row]);
+        }
         addScratchValue(groupByRow[row]);
       }
     }
@@ -79,7 +91,7 @@ final class BytesExtremeAccumulator implements Accumulator {
 
   @Override
   public void validate(WireReader reader, int groupCount, DataType type) {
-    KeyValidator validator = new KeyValidator(List.of(type));
+    KeyValidator validator = new KeyValidator(tupleTypes.isEmpty() ? List.of(type) : tupleTypes);
     for (int index = 0; index < groupCount; index++) {
       ByteBuffer value = reader.readBuffer();
       if (value.hasRemaining()) {
@@ -102,7 +114,11 @@ final class BytesExtremeAccumulator implements Accumulator {
     }
     scratch.setSize(0);
     scratch.append(extremes[group]);
-    KeyEncoding.decode(scratch.getArray(), 0, result, row);
+    int position = 0;
+    for (int field = 1; field < tupleTypes.size(); field++) {
+      position = KeyEncoding.skip(scratch.getArray(), position);
+    }
+    KeyEncoding.decode(scratch.getArray(), position, result, row);
     scratch.clearAndTrim();
   }
 

@@ -3,6 +3,7 @@ package dev.spillway.engine.aggregate;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 
@@ -27,6 +29,7 @@ import java.util.function.IntUnaryOperator;
 public final class GroupTable implements OutputState {
   private static final int LONG_STRING_BYTES = 128;
   private static final int MAX_NUMBER_STATE_BYTES = 20;
+  private static final int NO_SET_LIMIT = -1;
 
   private final List<DataType> keyTypes;
   private final List<Aggregate> aggregates;
@@ -61,6 +64,21 @@ public final class GroupTable implements OutputState {
   /** Returns a table for {@code view} on this table's key index, whose memory counts for both. */
   GroupTable shareKeys(ViewDefinition view) {
     return new GroupTable(view, keys);
+  }
+
+  /** Lets {@code threads} share the merge of a large group, if they are idle. */
+  public void setHelperThreads(List<? extends Executor> threads) {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.setHelperThreads(threads);
+    }
+  }
+
+  List<Aggregate> getAggregates() {
+    return aggregates;
+  }
+
+  public Accumulator getAccumulator(int aggregateIndex) {
+    return accumulators[aggregateIndex];
   }
 
   public int getGroupCount() {
@@ -201,8 +219,8 @@ public final class GroupTable implements OutputState {
     return members;
   }
 
-  /** Cuts {@code groups} into consecutive slices, whose encodings have about {@code byteCount}. */
-  public List<int[]> sliceGroups(int[] groups, int byteCount) {
+  /** Cuts {@code groups} into slices of about {@code byteCount}, without the sets above that. */
+  List<int[]> sliceGroups(int[] groups, int byteCount) {
     List<int[]> slices = new ArrayList<>();
     int start = 0;
     long sliceBytes = 0;
@@ -210,7 +228,7 @@ public final class GroupTable implements OutputState {
       int[] group = {groups[index]};
       sliceBytes += keys.countKeyBytes(group) + Long.BYTES;
       for (Accumulator accumulator : accumulators) {
-        sliceBytes += accumulator.countValueBytes(group) + Long.BYTES;
+        sliceBytes += (long) countValueBytes(accumulator, group, byteCount) + Long.BYTES;
       }
       if (sliceBytes >= byteCount || index == groups.length - 1) {
         slices.add(Arrays.copyOfRange(groups, start, index + 1));
@@ -243,11 +261,27 @@ public final class GroupTable implements OutputState {
     return encodeGroups(groups, true, false);
   }
 
+  /** As {@link #encodeGroups}, without the sets that {@link GroupBlocks#encodeLargeSets} has. */
+  public ByteBuffer encodeWithoutLargeSets(int[] groups, int maxSetBytes) {
+    return encodeGroups(groups, true, false, maxSetBytes);
+  }
+
+  ByteBuffer encodeKey(int group) {
+    WireWriter writer = new WireWriter();
+    keys.write(writer, new int[] {group});
+    return writer.toBuffer();
+  }
+
   /** A section has all groups, in order, and the bit set of the empty ones after their count. */
   ByteBuffer encodeGroups(int[] groups, boolean includesKeys, boolean isSection) {
+    return encodeGroups(groups, includesKeys, isSection, NO_SET_LIMIT);
+  }
+
+  private ByteBuffer encodeGroups(
+      int[] groups, boolean includesKeys, boolean isSection, int maxSetBytes) {
     int stringBytes = includesKeys ? keys.countKeyBytes(groups) : 0;
     for (Accumulator accumulator : accumulators) {
-      stringBytes += accumulator.countValueBytes(groups);
+      stringBytes += countValueBytes(accumulator, groups, maxSetBytes);
     }
     // Long strings get space for the longest states, because growing would double their copy.
     int stateBytes =
@@ -266,9 +300,19 @@ public final class GroupTable implements OutputState {
       keys.write(writer, groups);
     }
     for (Accumulator accumulator : accumulators) {
-      accumulator.write(writer, groups);
+      if (accumulator instanceof ValueSetAccumulator sets && maxSetBytes != NO_SET_LIMIT) {
+        sets.writeSmallSets(writer, groups, maxSetBytes);
+      } else {
+        accumulator.write(writer, groups);
+      }
     }
     return writer.toBuffer();
+  }
+
+  private static int countValueBytes(Accumulator accumulator, int[] groups, int maxSetBytes) {
+    return accumulator instanceof ValueSetAccumulator sets && maxSetBytes != NO_SET_LIMIT
+        ? sets.countValueBytes(groups, maxSetBytes)
+        : accumulator.countValueBytes(groups);
   }
 
   public int[] listGroups() {

@@ -1,7 +1,7 @@
 package dev.spillway.engine.aggregate;
 
 /** Sorts ranges of unsigned keys in place, and moves a parallel array of groups with them. */
-final class RadixSorter {
+public final class RadixSorter {
   private static final int MAX_INSERTION_SORT_LENGTH = 24;
   private static final int MAX_DIGIT_BITS = 11;
 
@@ -10,7 +10,7 @@ final class RadixSorter {
   private final long[] scratchKeys;
   private final int[] scratchGroups;
 
-  RadixSorter(long[] keys, int[] groups) {
+  public RadixSorter(long[] keys, int[] groups) {
     this.keys = keys;
     this.groups = groups;
     scratchKeys = new long[keys.length];
@@ -18,7 +18,7 @@ final class RadixSorter {
   }
 
   /** Distributes by the highest bits in which the keys differ, then sorts each bucket. */
-  void sort(int start, int end) {
+  public void sort(int start, int end) {
     if (end - start <= MAX_INSERTION_SORT_LENGTH) {
       sortByInsertion(start, end);
       return;

@@ -22,17 +22,12 @@ public final class SortedRuns {
 
   private final ViewDefinition view;
   private final int blockBytes;
+  private final SpilledSets largeSets = new SpilledSets();
   private List<Run> runs = List.of();
 
   /** The {@code groups} of {@code table} are in key order, and have all their input. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  public record Range(GroupTable table, int[] groups) {
-    /** Returns the groups in order, as arguments of {@link GroupTable#merge}. */
-    private Iterator<ByteBuffer> encodeBlocks(int blockBytes) {
-      return Iterators.transform(
-          table.sliceGroups(groups, blockBytes).iterator(), table::encodeGroups);
-    }
-  }
+  public record Range(GroupTable table, int[] groups) {}
 
   public SortedRuns(ViewDefinition view, int blockBytes) {
     this.view = view;
@@ -44,24 +39,42 @@ public final class SortedRuns {
     int[] groups = table.listGroups();
     if (groups.length > 0) {
       table.sortGroups(groups);
-      runs = new Run(new Range(table, groups).encodeBlocks(blockBytes), store).appendTo(runs);
+      SpilledSets addedSets = new SpilledSets();
+      runs =
+          new Run(encodeBlocks(new Range(table, groups), addedSets, store), store).appendTo(runs);
+      largeSets.addAll(addedSets);
     }
   }
 
   /** Merges runs until {@link #readRanges} needs little memory. */
   public void limitFanIn(BlockStore store) {
+    SpilledSets addedSets = new SpilledSets();
     runs =
         Run.limitFanIn(
             runs,
             store,
             inputs ->
                 Iterators.flatten(
-                    new RangeReader(inputs), range -> range.encodeBlocks(blockBytes)));
+                    new RangeReader(inputs), range -> encodeBlocks(range, addedSets, store)));
+    largeSets.addAll(addedSets);
+    largeSets.limitFanIn(new GroupTable(view), store);
+  }
+
+  /** Returns the blocks of {@code range}, after storing its large sets in {@code addedSets}. */
+  private Iterator<ByteBuffer> encodeBlocks(Range range, SpilledSets addedSets, BlockStore store) {
+    GroupBlocks blocks = new GroupBlocks(range.table, blockBytes);
+    addedSets.storeLargeSets(blocks, range.groups, store);
+    return blocks.encodeWithoutLargeSets(range.groups);
   }
 
   /** Returns all groups, in ranges that are not empty. */
   public Iterator<Range> readRanges() {
-    return new RangeReader(runs);
+    return Iterators.transform(
+        new RangeReader(runs),
+        range -> {
+          largeSets.attachTo(range.table, range.groups);
+          return range;
+        });
   }
 
   private static final class Cursor {

@@ -71,7 +71,7 @@ public final class ViewAggregator implements RecordAggregator {
     failures = new RowFailures(capacity);
     groupByRow = new int[capacity];
     aggregates = view.aggregates();
-    stringAggregateCount = aggregates.stream().filter(Aggregate::storesString).count();
+    stringAggregateCount = aggregates.stream().filter(Aggregate::returnsString).count();
     canShareKeys = GroupTables.canShareKeys(view);
   }
 
@@ -114,7 +114,7 @@ public final class ViewAggregator implements RecordAggregator {
       }
       evaluate(aggregateArguments[index], aggregateRows[index], "aggregate argument");
       if (stringAggregateCount > MAX_UNCHECKED_STRING_COUNT
-          && aggregates.get(index).storesString()) {
+          && aggregates.get(index).returnsString()) {
         checkStringLengths(aggregateArguments[index].getResult(), aggregateRows[index]);
       }
     }

@@ -229,6 +229,7 @@ public final class ExpressionCompiler {
       case IN -> Comparisons.bindIn(call, first, result);
       case GREATEST -> Comparisons.bindExtreme(1, arguments, result);
       case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
+      case TUPLE -> new TupleFunction(arguments, result);
       case CAST -> Casts.bindCast(first, result);
       case TRY_CAST -> Casts.bindTryCast(first, result);
       case EXTRACT -> CalendarFunctions.bindExtract(first.getString(0), arguments[1], result);

@@ -2,6 +2,7 @@ package dev.spillway.engine.plan;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.function.UnaryOperator;
 
 /**
  * One aggregate of a view.
@@ -9,11 +10,37 @@ import dev.spillway.codec.WireWriter;
  * @param argument record expression, evaluated only where {@code filter} is TRUE
  * @param filter BOOLEAN record expression; {@link Expression.Literal#TRUE} without a FILTER clause
  * @param type the result type
+ * @param fraction of a percentile, from 0 to 1; otherwise 0
  */
 public record Aggregate(
-    AggregateFunction function, Expression argument, Expression filter, DataType type) {
+    AggregateFunction function,
+    Expression argument,
+    Expression filter,
+    DataType type,
+    double fraction) {
+  /** Creates an aggregate that is no percentile. */
+  public Aggregate(
+      AggregateFunction function, Expression argument, Expression filter, DataType type) {
+    this(function, argument, filter, type, 0);
+    if (function.isPercentile()) {
+      throw new IllegalArgumentException(function + " needs a fraction");
+    }
+  }
+
+  /** Returns whether its state keeps strings of any length from its argument. */
   public boolean storesString() {
+    return returnsString()
+        || (function == AggregateFunction.COUNT_DISTINCT
+            && argument.type().kind() == TypeKind.STRING);
+  }
+
+  public boolean returnsString() {
     return type.kind() == TypeKind.STRING;
+  }
+
+  /** Returns a copy with {@code mapper} applied to the argument and the filter. */
+  public Aggregate mapExpressions(UnaryOperator<Expression> mapper) {
+    return new Aggregate(function, mapper.apply(argument), mapper.apply(filter), type, fraction);
   }
 
   public void writeTo(WireWriter writer) {
@@ -21,13 +48,18 @@ public record Aggregate(
     argument.writeTo(writer);
     filter.writeTo(writer);
     type.writeTo(writer);
+    if (function.isPercentile()) {
+      writer.writeDouble(fraction);
+    }
   }
 
   public static Aggregate readFrom(WireReader reader) {
+    AggregateFunction function = reader.readEnum(AggregateFunction.values());
     return new Aggregate(
-        reader.readEnum(AggregateFunction.values()),
+        function,
         Expression.readFrom(reader),
         Expression.readFrom(reader),
-        DataType.readFrom(reader));
+        DataType.readFrom(reader),
+        function.isPercentile() ? reader.readDouble() : 0);
   }
 }

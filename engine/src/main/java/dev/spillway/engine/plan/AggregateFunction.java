@@ -15,5 +15,31 @@ public enum AggregateFunction {
   /** Any type to the same type; NULL without input. */
   MIN,
   /** Any type to the same type; NULL without input. */
-  MAX
+  MAX,
+  /** Any type to BIGINT: the number of different arguments. */
+  COUNT_DISTINCT,
+  /** As COUNT_DISTINCT, with a standard error of 0.81%. */
+  APPROX_COUNT_DISTINCT,
+  /**
+   * A number, but no DECIMAL of more than 18 digits, to DOUBLE: the value at {@link
+   * Aggregate#fraction} of the sorted arguments, with linear interpolation. NULL without input.
+   */
+  PERCENTILE,
+  /** DOUBLE to DOUBLE: as PERCENTILE, of arguments that are rounded by less than 0.8%. */
+  APPROX_PERCENTILE,
+  /** A number to DOUBLE; NULL without input. The planner expresses STDDEV_POP as its SQRT. */
+  VAR_POP,
+  /** A number to DOUBLE; NULL for fewer than two arguments. */
+  VAR_SAMP,
+  /**
+   * A {@link ScalarFunction#TUPLE} of a row's position and a value, to the value's type: the value
+   * of the lowest tuple. NULL without input.
+   */
+  FIRST_VALUE,
+  /** As FIRST_VALUE, of the highest tuple. */
+  LAST_VALUE;
+
+  public boolean isPercentile() {
+    return this == PERCENTILE || this == APPROX_PERCENTILE;
+  }
 }

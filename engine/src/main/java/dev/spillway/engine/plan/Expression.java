@@ -98,11 +98,17 @@ public sealed interface Expression {
     /** Exclusive. */
     WINDOW_END,
     /** The rank within the top-k partition, from 1. */
-    ROW_NUMBER;
+    ROW_NUMBER,
+    /** The Kafka partition of the record. */
+    RECORD_PARTITION,
+    /** The offset of the record. Like its arrival time, it is known only after its commit. */
+    RECORD_OFFSET;
 
     @Override
     public DataType type() {
-      return this == ROW_NUMBER ? DataType.BIGINT : DataType.TIMESTAMP;
+      return this == ROW_NUMBER || this == RECORD_PARTITION || this == RECORD_OFFSET
+          ? DataType.BIGINT
+          : DataType.TIMESTAMP;
     }
   }
 

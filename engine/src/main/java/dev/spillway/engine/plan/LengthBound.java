@@ -33,6 +33,9 @@ public record LengthBound(
   /** A digest, or the text of a number or a timestamp. */
   private static final int MAX_FORMATTED_BYTES = 64;
 
+  /** A number in a tuple, or what a string there has besides its text. */
+  private static final double MAX_TUPLE_FIELD_BYTES = 18;
+
   /** The text of one letter of a DATE_FORMAT pattern. */
   private static final int PATTERN_LETTER_BYTES = 8;
 
@@ -133,6 +136,7 @@ public record LengthBound(
     return switch (call.function()) {
       case CASE, COALESCE, GREATEST, LEAST -> combineAll(arguments, Math::max);
       case CONCAT -> sum(arguments);
+      case TUPLE -> sum(arguments).plus(forConstant(MAX_TUPLE_FIELD_BYTES * arguments.size()));
       case CONCAT_WS ->
           sum(arguments.subList(1, arguments.size()))
               .plus(of(arguments.getFirst()).times(Math.max(0, arguments.size() - 2)));

@@ -178,5 +178,10 @@ public enum ScalarFunction {
   /** As PARSE_TIMESTAMP, with the pattern and the leniency of a {@code SimpleDateFormat}. */
   SIMPLE_DATE_PARSE,
   /** (TIMESTAMP, STRING literal pattern of a {@code SimpleDateFormat}, STRING zone) to STRING. */
-  SIMPLE_DATE_FORMAT
+  SIMPLE_DATE_FORMAT,
+  /**
+   * (any scalars...) to STRING: bytes that compare as the arguments do, from the first. They are no
+   * text, so it occurs only as the whole argument of an aggregate.
+   */
+  TUPLE
 }

@@ -169,15 +169,7 @@ public record ViewDefinition(
                     entry.isOuter())),
         mapper.apply(filter),
         groupKeys.stream().map(mapper).toList(),
-        aggregates.stream()
-            .map(
-                entry ->
-                    new Aggregate(
-                        entry.function(),
-                        mapper.apply(entry.argument()),
-                        mapper.apply(entry.filter()),
-                        entry.type()))
-            .toList(),
+        aggregates.stream().map(entry -> entry.mapExpressions(mapper)).toList(),
         having,
         topK,
         outputs);

@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Iterators;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of a spilled top-k, sorted again by top-k partition and rank.
@@ -31,7 +33,10 @@ public final class RankedRuns {
   private final OmittedGroups omissions;
   private final long rangeBytes;
 
-  /** A key is the top-k partition and the sort key. A value is the former's length and a group. */
+  /**
+   * A key is the top-k partition and the sort key. A value is the former's length, the length of
+   * the part of the latter that decides ties, and a group.
+   */
   private final SortedEntries entries;
 
   /** {@code unlistedOmissionCount} is the sum over the candidates that {@code runs} holds. */
@@ -68,18 +73,22 @@ public final class RankedRuns {
     byte[] key = Arrays.copyOf(partitionKey, partitionKey.length + ranked.sortKey().length);
     System.arraycopy(ranked.sortKey(), 0, key, partitionKey.length, ranked.sortKey().length);
     ByteBuffer group = table.encodeGroups(new int[] {ranked.group()});
-    WireWriter value = new WireWriter(Long.BYTES + group.remaining());
-    return new Entry(key, value.writeVarInt(partitionKey.length).writeRaw(group).toBuffer());
+    WireWriter value = new WireWriter(2 * Long.BYTES + group.remaining());
+    value.writeVarInt(partitionKey.length).writeVarInt(ranked.orderLength());
+    return new Entry(key, value.writeRaw(group).toBuffer());
   }
 
   private final class RangeReader implements Iterator<RangeRowSource.Range> {
     private final Iterator<Entry> unread = entries.readEntries();
-    private final int limit = view.topK().orElseThrow().limit();
+    private final TopK topK = view.topK().orElseThrow();
 
-    /** The top-k partition of the previous entry, and how many of its groups were kept. */
+    /** The top-k partition of the previous entry. */
     private ByteBuffer partitionKey = ByteBuffer.allocate(0);
 
-    private int keptCount;
+    /** The part of the previous entry's key that it shares with its ties; null before the first. */
+    private @Nullable ByteBuffer orderKey;
+
+    private RankCounter ranks = new RankCounter(topK.function());
 
     @Override
     public boolean hasNext() {
@@ -94,14 +103,19 @@ public final class RankedRuns {
       while (unread.hasNext() && table.getMemoryBytes() < maxBytes) {
         Entry entry = unread.next();
         WireReader value = new WireReader(entry.value());
-        ByteBuffer entryPartitionKey = ByteBuffer.wrap(entry.key(), 0, value.readVarInt());
+        int partitionLength = value.readVarInt();
+        ByteBuffer entryPartitionKey = ByteBuffer.wrap(entry.key(), 0, partitionLength);
+        ByteBuffer entryOrderKey =
+            ByteBuffer.wrap(entry.key(), 0, partitionLength + value.readVarInt());
         if (!entryPartitionKey.equals(partitionKey)) {
           partitionKey = entryPartitionKey;
-          keptCount = 0;
+          ranks = new RankCounter(topK.function());
         }
-        if (keptCount < limit) {
+        int rank = ranks.addGroup(entryOrderKey.equals(orderKey));
+        orderKey = entryOrderKey;
+        if (rank <= topK.limit()) {
           table.merge(value.readRaw(value.remaining()));
-          rowNumbers.add(++keptCount);
+          rowNumbers.add(rank);
         }
       }
       return new RangeRowSource.Range(table, table.listGroups(), rowNumbers.build().toArray());

@@ -1,6 +1,7 @@
 package dev.spillway.engine.result;
 
 import dev.spillway.engine.aggregate.KeyIndex;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.spill.Iterators;
 import dev.spillway.engine.vector.ByteArena;
@@ -12,14 +13,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the first groups of each top-k partition in a bounded heap. Sort keys are compared as
- * encoded bytes, so a group that does not displace another allocates nothing.
+ * Keeps the first groups of each top-k partition. Whenever a partition's list has grown by half, it
+ * is sorted and cut at the limit. Sort keys are compared as encoded bytes, so a group that is after
+ * that cut allocates nothing.
  *
  * <p>Computed sort keys can be far larger than the groups, and the memory pool counts only those.
  * So once the retained keys are as large as the table, a further entry retains only a prefix of its
@@ -41,8 +42,7 @@ final class TopKSelector {
   private final int[] partitionByRow;
   private final ByteArena sortKey = new ByteArena(64);
 
-  /** Per partition; the head is the entry with the worst rank. */
-  private final List<PriorityQueue<Entry>> heaps = new ArrayList<>();
+  private final List<Partition> keptGroups = new ArrayList<>();
 
   /** Restores truncated keys. It has a cursor of its own, so that the loaded rows stay valid. */
   private @Nullable SortKeyEncoder restoringEncoder;
@@ -69,30 +69,66 @@ final class TopKSelector {
     partitions.addRows(partitionKeys, cursor.rows, partitionByRow);
     for (int index = 0; index < cursor.rows.count; index++) {
       int row = cursor.rows.rows[index];
-      if (partitionByRow[row] == heaps.size()) {
-        heaps.add(new PriorityQueue<>(1, rankOrder.reversed()));
+      if (partitionByRow[row] == keptGroups.size()) {
+        keptGroups.add(new Partition(topK.limit()));
       }
-      addRow(heaps.get(partitionByRow[row]), row, groups[start + row]);
+      addRow(keptGroups.get(partitionByRow[row]), row, groups[start + row]);
     }
   }
 
-  private void addRow(PriorityQueue<Entry> heap, int row, int group) {
-    byte[] worstKey = heap.size() < topK.limit() ? null : getSortKey(heap.element());
+  private void addRow(Partition partition, int row, int group) {
+    byte[] worstKey = partition.lastAdmitted == null ? null : getSortKey(partition.lastAdmitted);
     sortKey.setSize(0);
-    for (int index = 0; index < topK.sortKeys().size(); index++) {
+    for (int index = 0; index < topK.orderKeyCount(); index++) {
       encoder.appendValue(sortKey, index, row);
       if (worstKey != null && isPrefixAfter(worstKey)) {
         return;
       }
     }
-    if (worstKey != null) {
-      freeKeyBytes += heap.remove().retainedKey.length;
+    int orderLength = sortKey.getSize();
+    for (int index = topK.orderKeyCount(); index < topK.sortKeys().size(); index++) {
+      encoder.appendValue(sortKey, index, row);
     }
     boolean isTruncated = sortKey.getSize() > Math.max(PREFIX_BYTES, freeKeyBytes);
     byte[] retainedKey =
         Arrays.copyOf(sortKey.getArray(), isTruncated ? PREFIX_BYTES : sortKey.getSize());
     freeKeyBytes -= retainedKey.length;
-    heap.add(new Entry(retainedKey, isTruncated, group));
+    partition.entries.add(new Entry(retainedKey, isTruncated, orderLength, group));
+    if (partition.entries.size() > partition.keptCount + partition.keptCount / 2) {
+      cutAtLimit(partition);
+    }
+  }
+
+  /** Sorts and ranks the entries, and removes those whose rank is above the limit. */
+  private void cutAtLimit(Partition partition) {
+    List<Entry> entries = partition.entries;
+    entries.sort(rankOrder);
+    RankCounter ranks = new RankCounter(topK.function());
+    int count = 0;
+    for (; count < entries.size(); count++) {
+      Entry entry = entries.get(count);
+      entry.rank = ranks.addGroup(count > 0 && isTie(entries.get(count - 1), entry));
+      if (entry.rank > topK.limit()) {
+        partition.lastAdmitted = entries.get(count - 1);
+        break;
+      }
+    }
+    while (entries.size() > count) {
+      freeKeyBytes += entries.removeLast().retainedKey.length;
+    }
+    partition.keptCount = Math.max(count, topK.limit());
+  }
+
+  private boolean isTie(Entry left, Entry right) {
+    int length = left.orderLength;
+    return topK.function() != RankFunction.ROW_NUMBER
+        && length == right.orderLength
+        && Arrays.equals(getOrderKey(left), 0, length, getOrderKey(right), 0, length);
+  }
+
+  /** Returns at least the part of the sort key that decides ties. */
+  private byte[] getOrderKey(Entry entry) {
+    return entry.orderLength <= entry.retainedKey.length ? entry.retainedKey : getSortKey(entry);
   }
 
   private int compareEntries(Entry left, Entry right) {
@@ -132,10 +168,9 @@ final class TopKSelector {
     IntStream.Builder groups = IntStream.builder();
     IntStream.Builder rowNumbers = IntStream.builder();
     for (int partition : listSortedPartitions()) {
-      Entry[] entries = listSortedEntries(partition);
-      for (int index = 0; index < entries.length; index++) {
-        groups.add(entries[index].group);
-        rowNumbers.add(index + 1);
+      for (Entry entry : listSortedEntries(partition)) {
+        groups.add(entry.group);
+        rowNumbers.add(entry.rank);
       }
     }
     return new Ranking(groups.build().toArray(), rowNumbers.build().toArray());
@@ -147,16 +182,16 @@ final class TopKSelector {
   }
 
   private Iterator<RankedGroup> readPartition(int partition) {
-    Entry[] entries = listSortedEntries(partition);
-    cursor.load(new int[] {entries[0].group}, 0);
+    List<Entry> entries = listSortedEntries(partition);
+    cursor.load(new int[] {entries.getFirst().group}, 0);
     sortKey.setSize(0);
     for (ValueVector key : partitionKeys) {
       KeyEncoding.append(sortKey, key, 0);
     }
     byte[] partitionKey = sortKey.toArray();
     return Iterators.transform(
-        Arrays.asList(entries).iterator(),
-        entry -> new RankedGroup(partitionKey, getSortKey(entry), entry.group));
+        entries.iterator(),
+        entry -> new RankedGroup(partitionKey, getSortKey(entry), entry.orderLength, entry.group));
   }
 
   private int[] listSortedPartitions() {
@@ -165,15 +200,18 @@ final class TopKSelector {
     return sortedPartitions;
   }
 
-  private Entry[] listSortedEntries(int partition) {
-    Entry[] entries = heaps.get(partition).toArray(new Entry[0]);
-    Arrays.sort(entries, rankOrder);
-    return entries;
+  private List<Entry> listSortedEntries(int partition) {
+    cutAtLimit(keptGroups.get(partition));
+    return keptGroups.get(partition).entries;
   }
 
-  /** A kept group. Both keys have the order of their unsigned bytes. */
+  /**
+   * A kept group. Both keys have the order of their unsigned bytes.
+   *
+   * @param orderLength how many first bytes of {@code sortKey} decide ties
+   */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record RankedGroup(byte[] partitionKey, byte[] sortKey, int group) {}
+  record RankedGroup(byte[] partitionKey, byte[] sortKey, int orderLength, int group) {}
 
   /** Parallel arrays of groups and their ranks from 1. */
   static final class Ranking {
@@ -186,14 +224,36 @@ final class TopKSelector {
     }
   }
 
+  private static final class Partition {
+    final List<Entry> entries = new ArrayList<>(1);
+
+    /** The number of entries after the last cut, and at least the limit. */
+    int keptCount;
+
+    /** No group that ranks after this one can be kept. Null until a cut has removed an entry. */
+    @Nullable Entry lastAdmitted;
+
+    Partition(int limit) {
+      keptCount = limit;
+    }
+  }
+
   private static final class Entry {
     final byte[] retainedKey;
     final boolean isTruncated;
+
+    /** How many first bytes of the sort key decide ties. */
+    final int orderLength;
+
     final int group;
 
-    Entry(byte[] retainedKey, boolean isTruncated, int group) {
+    /** As of the last cut. */
+    int rank;
+
+    Entry(byte[] retainedKey, boolean isTruncated, int orderLength, int group) {
       this.retainedKey = retainedKey;
       this.isTruncated = isTruncated;
+      this.orderLength = orderLength;
       this.group = group;
     }
   }

@@ -145,7 +145,8 @@ public final class PlanRefresh {
                         entry.function(),
                         normalize(entry.argument()),
                         normalize(entry.filter()),
-                        ANY_EXACT_TYPE))
+                        ANY_EXACT_TYPE,
+                        entry.fraction()))
             .toList();
     aggregateIndexes =
         aggregates.stream().map(aggregates.stream().distinct().toList()::indexOf).toList();

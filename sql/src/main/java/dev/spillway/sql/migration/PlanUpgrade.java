@@ -17,7 +17,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.sql.Aggregation;
+import dev.spillway.sql.AggregateBinder;
 import dev.spillway.sql.Arguments;
 import dev.spillway.sql.BuiltinFunctions;
 import dev.spillway.sql.Expressions;
@@ -67,7 +67,7 @@ public final class PlanUpgrade {
     keys.addAll(view.groupKeys());
     for (Aggregate aggregate : view.aggregates()) {
       aggregates.add(
-          Aggregation.createAggregate(
+          AggregateBinder.createAggregate(
               aggregate.function(), aggregate.argument(), aggregate.filter()));
     }
     return new ViewDefinition(

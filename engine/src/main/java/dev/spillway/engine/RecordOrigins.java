@@ -1,0 +1,42 @@
+package dev.spillway.engine;
+
+import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.ValueVector;
+
+/** The vectors of the variables that a record gets from the commit of its batch. */
+final class RecordOrigins {
+  private final ValueVector arrivalTimes;
+  private final ValueVector partitions;
+  private final ValueVector offsets;
+
+  RecordOrigins(ByteArena arena, int capacity) {
+    arrivalTimes = new ValueVector(DataType.TIMESTAMP, arena, capacity);
+    partitions = new ValueVector(DataType.BIGINT, arena, capacity);
+    offsets = new ValueVector(DataType.BIGINT, arena, capacity);
+  }
+
+  int getCapacity() {
+    return arrivalTimes.values.length;
+  }
+
+  /** {@code recordIndex} counts from the start of the range's batch. */
+  void setRow(int row, BatchRange range, int recordIndex) {
+    arrivalTimes.values[row] = range.arrivalMillis();
+    partitions.values[row] = range.partition();
+    offsets.values[row] = range.baseOffset() + recordIndex;
+  }
+
+  ValueVector getVector(Expression reference) {
+    if (reference == Expression.Variable.ARRIVAL_TIME) {
+      return arrivalTimes;
+    } else if (reference == Expression.Variable.RECORD_PARTITION) {
+      return partitions;
+    } else if (reference == Expression.Variable.RECORD_OFFSET) {
+      return offsets;
+    }
+    throw new IllegalArgumentException(reference + " is not valid in a record expression");
+  }
+}

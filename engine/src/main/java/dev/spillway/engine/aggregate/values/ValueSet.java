@@ -1,0 +1,65 @@
+package dev.spillway.engine.aggregate.values;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A node of a B+ tree with the distinct values of one group. A small set is a single {@link
+ * ValuePage}.
+ *
+ * <p>An <em>entry</em> has a long key. If the values have no fixed width, the key is their hash,
+ * and the entry also has their bytes, which order the entries of one key. In a multiset it has a
+ * count, and is removed when that becomes 0. The entries of one key are always in one page.
+ *
+ * <p>The tree changes only by sorted batches, so each page is searched and shifted once per batch.
+ * No change costs more than the pages that it touches, because nothing is ever rehashed.
+ */
+public abstract sealed class ValueSet permits ValuePage, ValueBranch {
+  /** Returns the number of entries. */
+  public abstract long getSize();
+
+  /** Returns the sum of the counts of a multiset. */
+  public abstract long getTotalCount();
+
+  /** Returns the sum of the counts of the entries up to and including {@code key}. */
+  public abstract long countAtMost(long key);
+
+  /** Requires an entry. */
+  public abstract long getFirstKey();
+
+  /** Requires an entry. */
+  public abstract long getLastKey();
+
+  abstract long getMemoryBytes();
+
+  /** Adds the entries of {@code batch} from {@code start} to below {@code end}. */
+  abstract void addEntries(ValueBatch batch, int start, int end, HelperThreads helpers);
+
+  /** Returns how many entries of {@code other} from {@code start} to below {@code end} it lacks. */
+  abstract int countMissing(ValuePage other, int start, int end);
+
+  abstract boolean isOverfull();
+
+  /** Adds nodes of a permitted size that replace this one to {@code parts}, in order. */
+  abstract void split(List<ValueSet> parts);
+
+  abstract void collectPages(List<ValuePage> pages);
+
+  final List<ValuePage> listPages() {
+    List<ValuePage> pages = new ArrayList<>();
+    collectPages(pages);
+    return pages;
+  }
+
+  /** Adds all of {@code batch} to the tree with this root, and returns the new root. */
+  final ValueSet addBatch(ValueBatch batch, HelperThreads helpers) {
+    addEntries(batch, 0, batch.entries.size, helpers);
+    ValueSet root = this;
+    while (root.isOverfull()) {
+      List<ValueSet> parts = new ArrayList<>();
+      root.split(parts);
+      root = new ValueBranch(parts);
+    }
+    return root;
+  }
+}

@@ -1,0 +1,297 @@
+package dev.spillway.engine.aggregate.values;
+
+import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.Accumulator;
+import dev.spillway.engine.aggregate.LargeAccumulator;
+import dev.spillway.engine.aggregate.SlidingAccumulator;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
+import dev.spillway.engine.spill.Run;
+import dev.spillway.engine.vector.ValueVector;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregate whose state is a {@link ValueSet} for each group.
+ *
+ * <p>In a sliding window every set has counts, and an expiring step is added again with the
+ * opposite sign. A value thus disappears with the last step that has it.
+ *
+ * <p>A set can exceed any block and the heap. It is then encoded as several {@linkplain
+ * #encodeSlices slices}, and a group's values are the union of its set in memory and the runs that
+ * are {@linkplain #attachRuns attached} to it.
+ */
+public abstract sealed class ValueSetAccumulator implements LargeAccumulator, SlidingAccumulator
+    permits DistinctAccumulator, PercentileAccumulator {
+  /** What a page takes in memory without its entries, and does not take when it is encoded. */
+  private static final int EMPTY_PAGE_BYTES = 64;
+
+  /** The format of the states in partials, contributions and panes. */
+  private final ValueCodec stateCodec;
+
+  /** The format of the runs, whose entries have the same columns as those in memory. */
+  private final ValueCodec runCodec;
+
+  private final ValuePage emptySet;
+  private final RowBuffer rows;
+  private final Map<Integer, List<Run>> runsByGroup = new HashMap<>();
+
+  /** Null for a group without values in memory. */
+  private @Nullable ValueSet[] sets = {};
+
+  private long setBytes;
+  private HelperThreads helpers = HelperThreads.NONE;
+
+  ValueSetAccumulator(ValueCodec stateCodec, boolean isSliding) {
+    this.stateCodec = stateCodec;
+    runCodec = new ValueCodec(stateCodec.hasCounts() || isSliding, stateCodec.hasTexts());
+    emptySet = createBatch().entries;
+    rows = new RowBuffer(stateCodec.hasTexts());
+  }
+
+  /** Sets the result of the union of two sets in memory, without building that union. */
+  abstract void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row);
+
+  /** Sets the result of consecutive key ranges. Each iteration reads them from the disk again. */
+  abstract void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row);
+
+  @Override
+  public final void grow(int capacity) {
+    sets = Arrays.copyOf(sets, capacity);
+  }
+
+  @Override
+  public final long getMemoryBytes() {
+    return 4L * sets.length + setBytes + rows.getMemoryBytes();
+  }
+
+  @Override
+  public final void setHelperThreads(List<? extends Executor> threads) {
+    helpers = new HelperThreads(threads);
+  }
+
+  final HelperThreads getHelperThreads() {
+    return helpers;
+  }
+
+  /** Adds the value of one row. {@code text} is ignored if the values have a fixed width. */
+  final void addValue(int group, long key, byte[] text) {
+    rows.addRow(group, key, text);
+    if (rows.isFull()) {
+      drainRows();
+    }
+  }
+
+  private void drainRows() {
+    ValueBatch batch = createBatch();
+    rows.drainRows(sets.length, batch, group -> addBatch(group, batch));
+  }
+
+  private ValueSet getSet(int group) {
+    if (!rows.isEmpty()) {
+      drainRows();
+    }
+    ValueSet set = sets[group];
+    return set == null ? emptySet : set;
+  }
+
+  private ValueBatch createBatch() {
+    return new ValueBatch(runCodec.hasCounts(), runCodec.hasTexts());
+  }
+
+  private void addBatch(int group, ValueBatch batch) {
+    if (batch.entries.size == 0) {
+      return;
+    }
+    ValueSet set = sets[group];
+    setBytes -= set == null ? 0 : set.getMemoryBytes();
+    set = (set == null ? emptySet.createEmpty() : set).addBatch(batch, helpers);
+    setBytes += set.getSize() == 0 ? 0 : set.getMemoryBytes();
+    sets[group] = set.getSize() == 0 ? null : set;
+  }
+
+  @Override
+  public final void merge(WireReader reader, int[] groups) {
+    addStates(reader, groups, 1);
+  }
+
+  @Override
+  public final void addStep(WireReader states, int[] groups, int step) {
+    addStates(states, groups, 1);
+  }
+
+  @Override
+  public final void expireStep(WireReader states, int[] groups, int step) {
+    addStates(states, groups, -1);
+  }
+
+  private void addStates(WireReader reader, int[] groups, int sign) {
+    ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
+    ValueBatch batch = createBatch();
+    for (int group : groups) {
+      boolean hasMore;
+      do {
+        hasMore = decoder.readBatch(batch, sign);
+        addBatch(group, batch);
+      } while (hasMore);
+    }
+  }
+
+  @Override
+  public final void validate(WireReader reader, int groupCount, DataType type) {
+    ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
+    ValueBatch batch = createBatch();
+    for (int readCount = 0; readCount < groupCount; ) {
+      readCount += decoder.readBatch(batch, 1) ? 0 : 1;
+      for (int index = 0; index < batch.entries.size; index++) {
+        if (batch.entries.getCount(index) <= 0) {
+          throw new FormatException("a value has the count " + batch.entries.getCount(index));
+        }
+      }
+    }
+  }
+
+  @Override
+  public final int countValueBytes(int[] groups) {
+    return countValueBytes(groups, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #countValueBytes(int[])}, without the {@linkplain #isLarge large} sets. */
+  public final int countValueBytes(int[] groups, int maxSetBytes) {
+    long byteCount = 0;
+    for (int group : groups) {
+      byteCount +=
+          isLarge(group, maxSetBytes) ? 0 : getSet(group).getMemoryBytes() - EMPTY_PAGE_BYTES;
+    }
+    return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
+  }
+
+  /** Returns whether the group has runs, or values that take more than {@code maxSetBytes}. */
+  public final boolean isLarge(int group, int maxSetBytes) {
+    ValueSet set = getSet(group);
+    return hasRuns(group)
+        || (set.getSize() > 0 && set.getMemoryBytes() - EMPTY_PAGE_BYTES > maxSetBytes);
+  }
+
+  private boolean hasRuns(int group) {
+    return !runsByGroup.isEmpty() && runsByGroup.containsKey(group);
+  }
+
+  @Override
+  public final void write(WireWriter writer, int[] groups) {
+    for (int group : groups) {
+      writeSet(writer, group);
+    }
+  }
+
+  /** As {@link #write}, with an empty set in place of each {@linkplain #isLarge large} one. */
+  public final void writeSmallSets(WireWriter writer, int[] groups, int maxSetBytes) {
+    for (int group : groups) {
+      if (isLarge(group, maxSetBytes)) {
+        ValueCodec.writeEnd(writer);
+      } else {
+        writeSet(writer, group);
+      }
+    }
+  }
+
+  private void writeSet(WireWriter writer, int group) {
+    if (getSet(group) instanceof ValuePage page && page.size > 0 && !hasRuns(group)) {
+      stateCodec.writeSection(writer, page, 0, page.size);
+      ValueCodec.writeEnd(writer);
+    } else {
+      stateCodec.writeSet(writer, readPages(group));
+    }
+  }
+
+  /**
+   * Returns disjoint states of one group, whose merge is its state. It must not change meanwhile.
+   */
+  public final Iterator<ByteBuffer> encodeSlices(int group, int sliceBytes) {
+    return runCodec.encodeSlices(readPages(group), sliceBytes);
+  }
+
+  /** Adds {@code runs} of {@link #encodeSlices} to the values of {@code group}. */
+  public final void attachRuns(int group, List<Run> runs) {
+    runsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(runs);
+  }
+
+  /** Merges {@code runs} of {@link #encodeSlices} until reading all at once needs little memory. */
+  public final List<Run> limitFanIn(List<Run> runs, BlockStore store) {
+    return Run.limitFanIn(
+        runs,
+        store,
+        inputs ->
+            runCodec.encodeSlices(
+                mergePages(inputs.stream().map(this::readRun).toList()), store.blockBytes()));
+  }
+
+  private Iterator<ValuePage> readPages(int group) {
+    return hasRuns(group) ? mergePages(listSources(group)) : getSet(group).listPages().iterator();
+  }
+
+  private Iterator<ValuePage> mergePages(List<Iterator<ValuePage>> sources) {
+    return Iterators.flatten(
+        new SetMerger(sources, createBatch()), range -> range.listPages().iterator());
+  }
+
+  private List<Iterator<ValuePage>> listSources(int group) {
+    List<Iterator<ValuePage>> sources = new ArrayList<>();
+    sources.add(getSet(group).listPages().iterator());
+    runsByGroup.getOrDefault(group, List.of()).forEach(run -> sources.add(readRun(run)));
+    return sources;
+  }
+
+  private Iterator<ValuePage> readRun(Run run) {
+    return Iterators.flatten(run.readBlocks(), block -> decodeSlice(block).iterator());
+  }
+
+  private List<ValuePage> decodeSlice(ByteBuffer slice) {
+    ValueCodec.Decoder decoder = new ValueCodec.Decoder(runCodec, new WireReader(slice));
+    List<ValuePage> pages = new ArrayList<>();
+    boolean hasMore;
+    do {
+      ValueBatch batch = createBatch();
+      hasMore = decoder.readBatch(batch, 1);
+      batch.entries.collectPages(pages);
+    } while (hasMore);
+    return pages;
+  }
+
+  @Override
+  public final void load(int group, ValueVector result, int row) {
+    if (hasRuns(group)) {
+      loadRanges(() -> new SetMerger(listSources(group), createBatch()), result, row);
+    } else {
+      loadSets(getSet(group), emptySet, result, row);
+    }
+  }
+
+  @Override
+  public final void loadWith(
+      int group, Accumulator pending, int pendingGroup, ValueVector result, int row) {
+    ValueSetAccumulator other = (ValueSetAccumulator) pending;
+    if (hasRuns(group) || other.hasRuns(pendingGroup)) {
+      loadRanges(
+          () -> {
+            List<Iterator<ValuePage>> sources = listSources(group);
+            sources.add(other.readPages(pendingGroup));
+            return new SetMerger(sources, createBatch());
+          },
+          result,
+          row);
+    } else {
+      loadSets(getSet(group), other.getSet(pendingGroup), result, row);
+    }
+  }
+}
