@@ -33,6 +33,19 @@ public final class BuiltinFunctions {
           "CURRENT_ROW_TIMESTAMP",
           "UNIX_TIMESTAMP");
 
+  /** By name, what replaces a function of Flink that is not supported. */
+  private static final Map<String, String> REMEDIES =
+      Map.of(
+          "$SESSION", "use a window of a fixed length",
+          "ROLLUP", "create one view for each set of keys",
+          "CUBE", "create one view for each set of keys",
+          "GROUPING SETS", "create one view for each set of keys",
+          "TUMBLE_PROCTIME", "use TUMBLE_END",
+          "TUMBLE_ROWTIME", "use TUMBLE_END",
+          "ARRAY", "select each value as a column",
+          "MAP", "select each value as a column",
+          "ROW", "select each value as a column");
+
   private static final BuiltinFunctions INSTANCE = new BuiltinFunctions();
 
   /** {@code lowering} checks the operand types and returns the call in the runtime's functions. */
@@ -63,6 +76,14 @@ public final class BuiltinFunctions {
                   ? "a hash of a column, such as MD5(id)"
                   : "PROCTIME() or window_end"));
     }
+  }
+
+  /** Returns why {@code name}, which is neither built in nor in the catalog, cannot be called. */
+  static String describeUnknown(String name) {
+    return REMEDIES.containsKey(name)
+        ? name.replace("$", "") + " is not supported; " + REMEDIES.get(name)
+        : "function or operator %s is unknown or not supported; use a built-in one, or CREATE FUNCTION"
+            .formatted(name);
   }
 
   static void checkArity(SqlCall call, int minArity, int maxArity) {

@@ -330,9 +330,7 @@ final class ExpressionBinder {
               call,
               UNSUPPORTED_AGGREGATES.contains(name)
                   ? "aggregate " + name + " is not supported; add the value to GROUP BY instead"
-                  : "function or operator "
-                      + name
-                      + " is unknown or not supported; use a built-in one, or CREATE FUNCTION")
+                  : BuiltinFunctions.describeUnknown(name))
           .withUnknownName(name);
     }
     if (name.equals("UNIX_TIMESTAMP") && call.operandCount() == 0) {

@@ -248,6 +248,12 @@ final class QueryBinder {
   }
 
   private SqlException createUnknownNameError(SqlIdentifier identifier) {
+    if (!identifier.isSimple()) {
+      return new SqlException(
+              identifier,
+              "catalogs and databases are not supported; write " + identifier.names.getLast())
+          .withUnknownName(identifier.toString());
+    }
     List<String> viewNames =
         Stream.concat(
                 catalog.queries().stream().map(NamedQuery::name),

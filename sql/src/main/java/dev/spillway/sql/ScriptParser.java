@@ -178,9 +178,7 @@ final class ScriptParser {
           depth--;
         } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
             && ++depth > MAX_PARENTHESIS_DEPTH) {
-          throw new SqlException(
-              token.beginLine,
-              token.beginColumn,
+          throw createError(token,
               "parentheses are nested more than " + MAX_PARENTHESIS_DEPTH + " deep");
         }
       }
@@ -193,9 +191,7 @@ final class ScriptParser {
   /** The parser's time is quadratic in the field names of one path. */
   private static void checkPathLength(Token dot, int pathLength) {
     if (pathLength > SizeLimit.MAX_DEPTH) {
-      throw new SqlException(
-          dot.beginLine,
-          dot.beginColumn,
+      throw createError(dot,
           "the field is nested more than " + SizeLimit.MAX_DEPTH + " deep");
     }
   }
@@ -203,15 +199,12 @@ final class ScriptParser {
   /** The parser converts numbers and binary strings in quadratic time. */
   private static void checkLiteral(Token token) {
     if (token.kind == FlinkSqlParserImplConstants.BINARY_STRING_LITERAL) {
-      throw new SqlException(
-          token.beginLine, token.beginColumn, "binary strings are not supported");
+      throw createError(token, "binary strings are not supported");
     }
     char first = token.image.charAt(0);
     if ((first == '.' || Character.isDigit(first))
         && token.image.length() > Decimals.MAX_TEXT_LENGTH) {
-      throw new SqlException(
-          token.beginLine,
-          token.beginColumn,
+      throw createError(token,
           "the number is longer than " + Decimals.MAX_TEXT_LENGTH + " characters");
     }
   }
@@ -227,9 +220,7 @@ final class ScriptParser {
       }
       if (index - firstIndex > MAX_STATEMENT_TOKENS) {
         Token first = tokens.get(firstIndex);
-        throw new SqlException(
-            first.beginLine,
-            first.beginColumn,
+        throw createError(first,
             "the statement has %d tokens; the limit is %d"
                 .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
       }
@@ -365,16 +356,21 @@ final class ScriptParser {
   private SqlException describeUnexpectedToken(int index, String summary) {
     Token token = tokens.get(index);
     for (int start = Math.max(0, index - 1); start <= index; start++) {
+      if (hasWords(start, "MATERIALIZED", "VIEW")) {
+        return createError(tokens.get(start),
+            "MATERIALIZED VIEW is not supported; a view with a window and GROUP BY publishes its rows");
+      }
       if (hasWords(start, "AT", "TIME", "ZONE")) {
-        return new SqlException(
-            tokens.get(start).beginLine,
-            tokens.get(start).beginColumn,
+        return createError(tokens.get(start),
             "AT TIME ZONE is not supported, since all times are in UTC; for the local time as text, write CONVERT_TZ(CAST(t AS STRING), 'UTC', 'Asia/Tokyo')");
       }
     }
     String reason = summary.startsWith("Encountered") ? "unexpected " + token.image : summary;
-    return new SqlException(
-        token.beginLine, token.beginColumn, "syntax error: " + reason + getHint(token.image));
+    return createError(token, "syntax error: " + reason + getHint(token.image));
+  }
+
+  private static SqlException createError(Token token, String reason) {
+    return new SqlException(token.beginLine, token.beginColumn, reason);
   }
 
   private boolean hasWords(int startIndex, String... words) {

@@ -129,6 +129,12 @@ final class UserFunctions {
               .filter(method -> Modifier.isStatic(method.getModifiers()))
               .toList();
     } catch (ClassNotFoundException e) {
+      if (function.methodName().matches("\\p{Lu}.*")) {
+        throw new SqlException(
+            source,
+            "expected 'class.method' of a public static method in a UDF jar; a function class of Flink, such as %s, is not supported"
+                .formatted(function.methodName()));
+      }
       throw createMissingClassError(source, function.className());
     } catch (LinkageError e) {
       throw new SqlException(source, "class " + function.className() + " cannot be loaded: " + e);

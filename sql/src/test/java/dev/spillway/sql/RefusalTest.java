@@ -108,6 +108,8 @@ class RefusalTest {
       SELECT ^sku FROM $windows, UNNEST(items) $group --> column sku must be in GROUP BY
       SELECT k AS x, i AS x FROM $windows $group, ^x --> alias x is ambiguous
       SELECT ^COUNT(*) AS n FROM $windows $group, n --> an aggregate is allowed only in SELECT and HAVING
+      SELECT 1 FROM ^shop.events --> databases are not supported; write events
+      SELECT COUNT(*) FROM $windows $group, ^ROLLUP (k) --> one view for each set of keys
       SELECT 1 FROM ^missing --> unknown table missing; the tables are [events]
       SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^window_end --> an aggregation of an aggregation
       SELECT 1 FROM TABLE(^HOP(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) --> HOP is not supported
@@ -151,6 +153,8 @@ class RefusalTest {
       CREATE TABLE t (a INT) ^CREATE TABLE u (a INT) --> end the previous statement with a semicolon
       CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'java.lang.System.lineSeparator' --> is not in a UDF jar
+      CREATE FUNCTION f AS ^'com.example.CountChar' --> a function class of Flink
+      CREATE ^MATERIALIZED VIEW v AS SELECT k FROM events --> MATERIALIZED VIEW is not supported
       CREATE FUNCTION f AS ^'run' --> expected 'class.method'
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.missing' --> has 0 public static methods named missing
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.getSign' --> has 2 public static methods named getSign
