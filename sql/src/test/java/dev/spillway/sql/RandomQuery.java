@@ -79,15 +79,16 @@ final class RandomQuery {
     Sql filtered = Sql.format("SELECT t.* FROM totals AS t WHERE t." + column + " " + condition);
     return Sql.format(
         """
-        CREATE OR REPLACE VIEW selected AS SELECT *, %s AS label2 FROM events WHERE %s;
+        CREATE OR REPLACE VIEW selected AS SELECT *, %s AS label2%s FROM events WHERE %s;
         CREATE OR REPLACE VIEW renamed AS SELECT k, e.label2 AS tag, i, b, d, amount, wide, s,
           %s AS flag, ts, device, items, sizes, labels, document, due%s FROM selected AS e;
         CREATE OR REPLACE VIEW totals AS %s;
         CREATE OR REPLACE VIEW reader AS %s""",
         scalars.generate('S', 1),
+        new Sql("", ", rowid"),
         Sql.format("(%s) IS NOT FALSE", scalars.generate('B', 2)),
         scalars.generate('B', 1),
-        new Sql(", arrival", ""),
+        new Sql(", arrival", ", rowid"),
         new Sql(
             Fixtures.expand(grouped.spillway()).replace("TABLE events", "TABLE renamed"),
             grouped.duckDb().replace("FROM events", "FROM renamed")),
