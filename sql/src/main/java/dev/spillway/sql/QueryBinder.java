@@ -421,20 +421,11 @@ final class QueryBinder {
       if (node.getKind() != SqlKind.OVER) {
         return null;
       }
-      refuseAnalyticFunction((SqlCall) node);
+      // Another function than a rank gets this error, not one about the input of a rank.
+      var _ = Ranking.bindFunction((SqlCall) node);
       view.addRanking((SqlCall) node, binder);
       return Variable.ROW_NUMBER;
     };
-  }
-
-  /** The ranks are the only functions before OVER that have no argument. */
-  private static void refuseAnalyticFunction(SqlCall over) {
-    if (over.operand(0) instanceof SqlCall function && function.operandCount() > 0) {
-      throw new SqlException(
-          over,
-          "%s(...) OVER is not supported; for a moving or running aggregate, GROUP BY the windows of HOP or CUMULATE"
-              .formatted(ExpressionBinder.getName(function)));
-    }
   }
 
   private static List<NamedExpression> expandStar(

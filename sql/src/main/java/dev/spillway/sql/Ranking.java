@@ -53,7 +53,7 @@ record Ranking(
         over, function, bindPartitionKeys(window, groupBinder), sortKeys, orderKeyCount);
   }
 
-  private static RankFunction bindFunction(SqlCall over) {
+  static RankFunction bindFunction(SqlCall over) {
     for (RankFunction function : RankFunction.values()) {
       if (over.operand(0) instanceof SqlCall call
           && ExpressionBinder.getName(call).equals(function.name())) {
@@ -61,7 +61,9 @@ record Ranking(
         return function;
       }
     }
-    throw new SqlException(over, "OVER supports only ROW_NUMBER(), RANK() and DENSE_RANK()");
+    throw new SqlException(
+        over,
+        "OVER supports only ROW_NUMBER(), RANK() and DENSE_RANK(); for a moving or running aggregate, GROUP BY the windows of HOP or CUMULATE");
   }
 
   boolean hasSameOrder(Ranking other) {

@@ -178,8 +178,8 @@ final class ScriptParser {
           depth--;
         } else if (token.kind == FlinkSqlParserImplConstants.LPAREN
             && ++depth > MAX_PARENTHESIS_DEPTH) {
-          throw createError(token,
-              "parentheses are nested more than " + MAX_PARENTHESIS_DEPTH + " deep");
+          throw createError(
+              token, "parentheses are nested more than " + MAX_PARENTHESIS_DEPTH + " deep");
         }
       }
       return true;
@@ -191,8 +191,7 @@ final class ScriptParser {
   /** The parser's time is quadratic in the field names of one path. */
   private static void checkPathLength(Token dot, int pathLength) {
     if (pathLength > SizeLimit.MAX_DEPTH) {
-      throw createError(dot,
-          "the field is nested more than " + SizeLimit.MAX_DEPTH + " deep");
+      throw createError(dot, "the field is nested more than " + SizeLimit.MAX_DEPTH + " deep");
     }
   }
 
@@ -204,8 +203,8 @@ final class ScriptParser {
     char first = token.image.charAt(0);
     if ((first == '.' || Character.isDigit(first))
         && token.image.length() > Decimals.MAX_TEXT_LENGTH) {
-      throw createError(token,
-          "the number is longer than " + Decimals.MAX_TEXT_LENGTH + " characters");
+      throw createError(
+          token, "the number is longer than " + Decimals.MAX_TEXT_LENGTH + " characters");
     }
   }
 
@@ -220,7 +219,8 @@ final class ScriptParser {
       }
       if (index - firstIndex > MAX_STATEMENT_TOKENS) {
         Token first = tokens.get(firstIndex);
-        throw createError(first,
+        throw createError(
+            first,
             "the statement has %d tokens; the limit is %d"
                 .formatted(index - firstIndex, MAX_STATEMENT_TOKENS));
       }
@@ -357,11 +357,13 @@ final class ScriptParser {
     Token token = tokens.get(index);
     for (int start = Math.max(0, index - 1); start <= index; start++) {
       if (hasWords(start, "MATERIALIZED", "VIEW")) {
-        return createError(tokens.get(start),
+        return createError(
+            tokens.get(start),
             "MATERIALIZED VIEW is not supported; a view with a window and GROUP BY publishes its rows");
       }
       if (hasWords(start, "AT", "TIME", "ZONE")) {
-        return createError(tokens.get(start),
+        return createError(
+            tokens.get(start),
             "AT TIME ZONE is not supported, since all times are in UTC; for the local time as text, write CONVERT_TZ(CAST(t AS STRING), 'UTC', 'Asia/Tokyo')");
       }
     }

@@ -25,7 +25,9 @@ final class UnnestBinder {
 
   static void checkSupported(SqlJoin join) {
     if (removeAlias(join.getRight()).getKind() != SqlKind.UNNEST) {
-      throw new SqlException(join, "JOIN is not supported in a view, except with UNNEST; add the columns to the event");
+      throw new SqlException(
+          join,
+          "JOIN is not supported in a view, except with UNNEST; add the columns to the event");
     }
     boolean isUnconditional =
         join.getCondition() == null
