@@ -150,6 +150,11 @@ public final class WireReader {
     return ByteBuffer.wrap(bytes, consumeBytes(length), length).slice();
   }
 
+  /** Returns a view of the unread bytes, without consuming them. */
+  public ByteBuffer peekRemaining() {
+    return ByteBuffer.wrap(bytes, position, remaining()).slice();
+  }
+
   /** Reads the count of a sequence whose elements take at least one byte each. */
   public int readCount() {
     int count = readVarInt();

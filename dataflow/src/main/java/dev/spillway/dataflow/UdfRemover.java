@@ -25,7 +25,7 @@ final class UdfRemover {
         view.name(),
         view.sql(),
         view.tableId(),
-        view.windowMillis(),
+        view.window(),
         view.unnest().map(UdfRemover::rewrite),
         rewritePredicate(view.filter()),
         view.groupKeys().stream().map(UdfRemover::rewrite).toList(),

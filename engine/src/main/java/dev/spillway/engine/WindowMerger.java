@@ -42,7 +42,7 @@ public final class WindowMerger {
    * The limit of a row's text, and of its strings. A result is encoded in chunks, but each row is
    * in memory as a whole. The expressions that do not fit fail.
    */
-  static final int MAX_ROW_BYTES =
+  public static final int MAX_ROW_BYTES =
       (int) Math.min(512 << 20, (16 << 20) + Runtime.getRuntime().maxMemory() / 10);
 
   /**
@@ -161,6 +161,25 @@ public final class WindowMerger {
       }
     }
     runs = null;
+  }
+
+  /** Returns the groups of a view, of which none may be spilled. */
+  public GroupTable getGroups() {
+    checkNoRuns();
+    return (GroupTable) state;
+  }
+
+  /** Returns an argument of {@link #add} with this merger's counts, and no groups. */
+  public ByteBuffer encodeCounts() {
+    ByteBuffer noGroups =
+        new GroupTable(getView().withFinishedAggregates()).encodeGroups(new int[0]);
+    return new EncodedState(outputId, recordCount, deadLetterCount, deadLetterDigest, 0, noGroups)
+        .encode();
+  }
+
+  /** Returns an argument of {@link #add} with the encoded {@code groups}, and no counts. */
+  public ByteBuffer encodeGroups(ByteBuffer groups) {
+    return new EncodedState(outputId, 0, 0, 0, 0, groups).encode();
   }
 
   /** Adds the counts of a pane, which its chunks do not hold. */

@@ -3,7 +3,7 @@ package dev.spillway.sql;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
-import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,18 +20,18 @@ import org.jspecify.annotations.Nullable;
 /** The GROUP BY of a view. It collects the aggregates as the clauses above it are bound. */
 final class Aggregation {
   private final ExpressionBinder recordBinder;
-  private final long windowMillis;
+  private final Window window;
   private final List<Expression> keys = new ArrayList<>();
   private final AggregateBinder aggregateBinder;
 
   /** {@code groupExpressions} may include the window bounds, which are not keys. */
   Aggregation(
       ExpressionBinder recordBinder,
-      long windowMillis,
+      Window window,
       List<Expression> groupExpressions,
       boolean hasUnnest) {
     this.recordBinder = recordBinder;
-    this.windowMillis = windowMillis;
+    this.window = window;
     aggregateBinder = new AggregateBinder(recordBinder, hasUnnest);
     groupExpressions.stream().filter(Expressions::dependsOnRecord).distinct().forEach(keys::add);
   }
@@ -43,7 +43,7 @@ final class Aggregation {
       SqlNode node = pending.pop();
       if (AggregateBinder.isAggregate(node)
           || node.getKind() == SqlKind.OVER
-          || findWindowBound(node) != null
+          || WindowBinder.findWindowProperty(node) != null
           || isAlias.test(node)) {
         return true;
       }
@@ -78,10 +78,10 @@ final class Aggregation {
     if (AggregateBinder.isAggregate(node)) {
       return aggregateBinder.bindAggregate((SqlCall) node);
     }
-    Variable bound = findWindowBound(node);
+    Expression bound = WindowBinder.findWindowProperty(node);
     if (bound != null) {
-      if (WindowBinder.bindGroupWindow((SqlCall) node, recordBinder) != windowMillis) {
-        throw new SqlException(node, "the interval differs from the window size in GROUP BY");
+      if (!WindowBinder.bindGroupWindow((SqlCall) node, recordBinder).equals(window)) {
+        throw new SqlException(node, "the arguments differ from those of the window in GROUP BY");
       }
       return bound;
     }
@@ -110,13 +110,5 @@ final class Aggregation {
           .withUnknownName(QueryBinder.GROUP_KEY_NAME);
     }
     return value;
-  }
-
-  private static @Nullable Variable findWindowBound(SqlNode node) {
-    return switch (node instanceof SqlCall call ? ExpressionBinder.getName(call) : "") {
-      case "TUMBLE_START" -> Variable.WINDOW_START;
-      case "TUMBLE_END" -> Variable.WINDOW_END;
-      default -> null;
-    };
   }
 }

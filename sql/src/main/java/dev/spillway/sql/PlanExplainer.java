@@ -37,8 +37,8 @@ final class PlanExplainer {
 
   private String print() {
     text.append(
-        "View %s: tumbling windows of %d ms over %s\n"
-            .formatted(view.name(), view.windowMillis(), table.name()));
+        "View %s: %s over %s\n"
+            .formatted(view.name(), WindowBinder.describeWindow(view.window()), table.name()));
     for (NamedExpression output : view.outputs()) {
       text.append("  %s %s\n".formatted(output.name(), output.expression().type()));
     }

@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -150,7 +151,7 @@ final class QueryBinder {
       case IDENTIFIER -> bindName((SqlIdentifier) node);
       // A TABLE_REF is a name with hints, which cannot change a result.
       case EXPLICIT_TABLE, TABLE_REF -> bindRelation(((SqlCall) node).operand(0));
-      case COLLECTION_TABLE -> bindTumble(((SqlCall) node).operand(0));
+      case COLLECTION_TABLE -> bindWindowFunction(((SqlCall) node).operand(0));
       case SELECT -> bindSelect((SqlSelect) node);
       case JOIN -> {
         SqlJoin join = (SqlJoin) node;
@@ -291,22 +292,19 @@ final class QueryBinder {
     return fields;
   }
 
-  private Relation bindTumble(SqlCall call) {
-    WindowBinder.Tumble tumble = WindowBinder.parseTableFunction(call);
-    Relation input = bindWindowInput(tumble.input());
+  private Relation bindWindowFunction(SqlCall call) {
+    WindowBinder.TableFunction function = WindowBinder.parseTableFunction(call);
+    Relation input = bindWindowInput(function.input());
     // After an error, any valid window lets the other clauses be checked.
-    long sizeMillis =
+    Window window =
         errors
-            .tryGet(
-                () ->
-                    WindowBinder.bindSize(tumble.timeColumn(), tumble.size(), createBinder(input)))
-            .orElse(1000L);
-    input.view().addWindow(call, sizeMillis);
+            .tryGet(() -> WindowBinder.bindWindow(function.operands(), createBinder(input)))
+            .orElse(Window.tumble(1000));
+    input.view().addWindow(call, window);
     List<NamedExpression> fields = new ArrayList<>(input.scope().listFields());
     fields.add(new NamedExpression("window_start", Variable.WINDOW_START));
     fields.add(new NamedExpression("window_end", Variable.WINDOW_END));
-    fields.add(
-        new NamedExpression("window_time", TimeFunctions.addMillis(Variable.WINDOW_END, -1)));
+    fields.add(new NamedExpression("window_time", WindowBinder.getWindowTime()));
     return input.withFields(input.scope().alias(), fields);
   }
 
@@ -402,7 +400,7 @@ final class QueryBinder {
       if (item instanceof SqlNumericLiteral) {
         throw new SqlException(
             item, "GROUP BY does not take a column number; repeat the expression");
-      } else if (item.getKind() == SqlKind.TUMBLE) {
+      } else if (WindowBinder.isGroupWindow(item)) {
         view.addWindow(item, WindowBinder.bindGroupWindow((SqlCall) item, binder));
         expressions.add(Variable.WINDOW_START);
       } else if (item.getKind() == SqlKind.ROW) {

@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
+import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +30,8 @@ record Ranking(
     int orderKeyCount) {
   static final int MAX_LIMIT = 100_000;
 
-  static Ranking bind(SqlCall over, ExpressionBinder groupBinder, List<Expression> groupKeys) {
+  static Ranking bind(
+      SqlCall over, ExpressionBinder groupBinder, Window viewWindow, List<Expression> groupKeys) {
     RankFunction function = bindFunction(over);
     if (!(over.operand(1) instanceof SqlWindow window)
         || window.getRefName() != null
@@ -50,7 +52,11 @@ record Ranking(
     int orderKeyCount =
         function == RankFunction.ROW_NUMBER ? sortKeys.size() : window.getOrderList().size();
     return new Ranking(
-        over, function, bindPartitionKeys(window, groupBinder), sortKeys, orderKeyCount);
+        over,
+        function,
+        bindPartitionKeys(window, groupBinder, viewWindow),
+        sortKeys,
+        orderKeyCount);
   }
 
   static RankFunction bindFunction(SqlCall over) {
@@ -130,13 +136,14 @@ record Ranking(
     };
   }
 
-  private static List<Integer> bindPartitionKeys(SqlWindow window, ExpressionBinder groupBinder) {
-    boolean hasWindowBound = false;
+  private static List<Integer> bindPartitionKeys(
+      SqlWindow window, ExpressionBinder groupBinder, Window viewWindow) {
+    List<Expression> bounds = new ArrayList<>();
     List<Integer> keys = new ArrayList<>();
     for (SqlNode item : window.getPartitionList()) {
       Expression value = groupBinder.bindValue(item);
       if (value == Variable.WINDOW_START || value == Variable.WINDOW_END) {
-        hasWindowBound = true;
+        bounds.add(value);
       } else if (value instanceof GroupKeyReference key) {
         keys.add(key.index());
       } else if (Expressions.contains(
@@ -144,9 +151,7 @@ record Ranking(
         throw new SqlException(item, "PARTITION BY accepts only the window bounds and group keys");
       }
     }
-    if (!hasWindowBound) {
-      throw new SqlException(window, "PARTITION BY must include window_start and window_end");
-    }
+    WindowBinder.checkBounds(window, "PARTITION BY", viewWindow, bounds);
     return keys.stream().distinct().toList();
   }
 

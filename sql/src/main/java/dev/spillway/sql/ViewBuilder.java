@@ -2,11 +2,11 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +26,8 @@ final class ViewBuilder {
   private final List<Expression> groupFilters = new ArrayList<>();
   private final List<Expression> rankFilters = new ArrayList<>();
   private @Nullable Unnest unnest;
-  private long windowMillis;
+  private @Nullable Window window;
+  private @Nullable SqlNode windowSource;
   private @Nullable Aggregation aggregation;
   private @Nullable Ranking ranking;
 
@@ -58,11 +59,12 @@ final class ViewBuilder {
     recordFilters.clear();
   }
 
-  void addWindow(SqlNode source, long sizeMillis) {
-    if (windowMillis != 0) {
+  void addWindow(SqlNode source, Window added) {
+    if (window != null) {
       throw new SqlException(source, "a view supports one window");
     }
-    windowMillis = sizeMillis;
+    window = added;
+    windowSource = source;
   }
 
   Aggregation addAggregation(
@@ -72,15 +74,12 @@ final class ViewBuilder {
           source,
           "an aggregation of an aggregation is not supported; aggregate the table, or a view without an aggregate");
     }
-    if (windowMillis == 0) {
+    if (window == null) {
       throw new SqlException(
           source, "an aggregation needs a window: select FROM " + WindowBinder.SYNTAX);
     }
-    if (!groupExpressions.contains(Variable.WINDOW_START)
-        && !groupExpressions.contains(Variable.WINDOW_END)) {
-      throw new SqlException(source, "GROUP BY must include window_start and window_end");
-    }
-    aggregation = new Aggregation(recordBinder, windowMillis, groupExpressions, unnest != null);
+    WindowBinder.checkBounds(source, "GROUP BY", window, groupExpressions);
+    aggregation = new Aggregation(recordBinder, window, groupExpressions, unnest != null);
     return aggregation;
   }
 
@@ -88,7 +87,7 @@ final class ViewBuilder {
     if (aggregation == null) {
       throw new SqlException(over, "OVER ranks groups, so its input needs a GROUP BY");
     }
-    Ranking added = Ranking.bind(over, groupBinder, aggregation.getKeys());
+    Ranking added = Ranking.bind(over, groupBinder, getWindow(), aggregation.getKeys());
     if (ranking != null && !(rankFilters.isEmpty() && ranking.hasSameOrder(added))) {
       throw new SqlException(over, "a view supports one ROW_NUMBER, RANK or DENSE_RANK");
     }
@@ -124,7 +123,7 @@ final class ViewBuilder {
             name,
             sql,
             table.id(),
-            windowMillis,
+            getWindow(),
             Optional.ofNullable(unnest).map(added -> finishUnnest(added, recordConditions)),
             toRecordExpression(
                 Expressions.conjoin(
@@ -170,14 +169,10 @@ final class ViewBuilder {
 
   /** Before aggregation the runtime knows only the arrival time, from which the bounds follow. */
   private Expression toRecordExpression(Expression expression) {
-    Expression start = TimeFunctions.floor(Variable.ARRIVAL_TIME, windowMillis);
-    return Expressions.replaceLeaves(
-        expression,
-        leaf -> {
-          if (leaf == Variable.WINDOW_END) {
-            return TimeFunctions.addMillis(start, windowMillis);
-          }
-          return leaf == Variable.WINDOW_START ? start : leaf;
-        });
+    return WindowBinder.inlineBounds(Objects.requireNonNull(windowSource), getWindow(), expression);
+  }
+
+  private Window getWindow() {
+    return Objects.requireNonNull(window);
   }
 }

@@ -35,6 +35,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class DuckDbComparisonTest {
   private static final int VIEWS_PER_PLAN = 6;
+  private static final int WINDOWS_PER_QUERY = 4;
 
   private static Connection duckDb;
 
@@ -71,6 +72,26 @@ class DuckDbComparisonTest {
     for (int index = 0; index < queries.size(); index++) {
       Sql query = queries.get(index);
       assertSameRows(pipeline.finishView(index), query.duckDb(), seed, query.spillway());
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void longWindowsMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(seed).split().nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(150));
+    execute(events.getDuckDbScript() + "; CREATE OR REPLACE TABLE all_events AS FROM events");
+    Sql query = RandomQuery.generate(random);
+    String sql = query.spillway().replace("$windows", LongWindowPipeline.generateWindows(random));
+
+    var windows =
+        new LongWindowPipeline(sql, events.getRecords(), random.nextLong()).finishWindows();
+    for (int count = 0; count < WINDOWS_PER_QUERY; count++) {
+      LongWindowPipeline.WindowRows window = windows.get(random.nextInt(windows.size()));
+      execute(
+          "CREATE OR REPLACE TABLE events AS FROM all_events WHERE rowid >= %d AND rowid < %d"
+              .formatted(window.firstRecord(), window.endRecord()));
+      assertSameRows(new LocalPipeline.Result(window.rows(), 0), query.duckDb(), seed, sql);
     }
   }
 

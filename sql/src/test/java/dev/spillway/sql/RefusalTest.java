@@ -112,12 +112,9 @@ class RefusalTest {
       SELECT COUNT(*) FROM $windows $group, ^ROLLUP (k) --> one view for each set of keys
       SELECT 1 FROM ^missing --> unknown table missing; the tables are [events]
       SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^window_end --> an aggregation of an aggregation
-      SELECT 1 FROM TABLE(^HOP(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) --> HOP is not supported
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(^ts), INTERVAL '1' SECOND)) --> declared AS PROCTIME()
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), ^INTERVAL '0.099' SECOND)) --> the window size is 99 ms
-      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), ^INTERVAL '1' DAY)) --> from 100 ms to 1 minute
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '100' ^MILLISECOND)) --> INTERVAL '0.1' SECOND
-      SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '2' SECOND, ^INTERVAL '1' SECOND)) --> aligned to the epoch in UTC
       SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> needs a condition such as
       SELECT ROW_NUMBER() OVER ^(ORDER BY k) FROM $windows $group, k --> PARTITION BY must include window_start
       SELECT ROW_NUMBER() OVER (PARTITION BY window_end, ^COUNT(*) ORDER BY k) FROM $windows $group, k --> only the window bounds and group keys
@@ -238,7 +235,7 @@ class RefusalTest {
         .hasMessageContaining(reason);
   }
 
-  private static void assertRefusal(String template, String reason) {
+  static void assertRefusal(String template, String reason) {
     String marked = Fixtures.expand(template);
     String prefix = marked.substring(0, marked.indexOf('^'));
     long line = prefix.chars().filter(character -> character == '\n').count() + 1;

@@ -42,6 +42,7 @@ public interface Accumulator {
           new BytesExtremeAccumulator(
               aggregate.function() == AggregateFunction.LAST_VALUE,
               aggregate.argument().arguments().stream().map(Expression::type).toList());
+      case FINISHED -> new FinishedAccumulator();
     };
   }
 
@@ -70,6 +71,14 @@ public interface Accumulator {
 
   /** Reads one state for each of {@code groups} and merges it into that group. */
   void merge(WireReader reader, int[] groups);
+
+  /**
+   * Resets {@code group} to no input. A HOP needs that from each accumulator that is neither a
+   * {@link RetractableAccumulator} nor a {@link LargeAccumulator}.
+   */
+  default void clear(int group) {
+    throw new UnsupportedOperationException(getClass().getSimpleName() + " cannot clear a group");
+  }
 
   /** Reads {@code groupCount} states of {@code type}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, DataType type);

@@ -90,6 +90,12 @@ final class BytesExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public void clear(int group) {
+    valueBytes -= extremes[group].length;
+    extremes[group] = NO_VALUE;
+  }
+
+  @Override
   public void validate(WireReader reader, int groupCount, DataType type) {
     KeyValidator validator = new KeyValidator(tupleTypes.isEmpty() ? List.of(type) : tupleTypes);
     for (int index = 0; index < groupCount; index++) {

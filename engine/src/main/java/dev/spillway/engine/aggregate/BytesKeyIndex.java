@@ -11,6 +11,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -24,7 +25,7 @@ final class BytesKeyIndex implements KeyIndex {
   private static final int PREFETCH_KEY_COUNT = 128;
 
   private final boolean[] isDistributionKey;
-  private final KeyPages pages = new KeyPages();
+  private KeyPages pages = new KeyPages();
 
   /** The keys being looked up. */
   private final ByteArena probeBytes = new ByteArena(256);
@@ -36,6 +37,12 @@ final class BytesKeyIndex implements KeyIndex {
 
   private int size;
   private int maxKeyBytes;
+
+  /** The last removed group, or -1. Its element of {@link #addresses} is the one before. */
+  private int freeGroup = -1;
+
+  /** The length of the removed keys that are still in {@link #pages}. */
+  private long removedBytes;
 
   /** Keeps the compiler from removing the loads that only fill the cache. */
   @SuppressWarnings("UnusedVariable")
@@ -139,6 +146,49 @@ final class BytesKeyIndex implements KeyIndex {
       lengths[start + index] = findOrAdd(offset, length, hashes[index]);
       offset += length;
     }
+  }
+
+  @Override
+  public void remove(int group) {
+    int mask = slots.length - 1;
+    int length = getKeyLength(group);
+    int hole =
+        (int) Bytes.computeHash(getKeyPage(group), getKeyOffset(group), length, SLOT_SEED) & mask;
+    while ((int) slots[hole] != group + 1) {
+      hole = (hole + 1) & mask;
+    }
+    // Each later key of the cluster moves into the hole, unless that is before its first slot.
+    for (int slot = (hole + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+      if (((slot - (int) (slots[slot] >>> 32)) & mask) >= ((slot - hole) & mask)) {
+        slots[hole] = slots[slot];
+        hole = slot;
+      }
+    }
+    slots[hole] = 0;
+    removedBytes += length;
+    addresses[group] = freeGroup;
+    freeGroup = group;
+  }
+
+  @Override
+  public void compact(double maxRatio) {
+    // The term with the size keeps the scan's cost in proportion to the removals.
+    if (removedBytes <= size + maxRatio * (pages.getMemoryBytes() - removedBytes)) {
+      return;
+    }
+    BitSet freeGroups = new BitSet(size);
+    for (int group = freeGroup; group >= 0; group = (int) addresses[group]) {
+      freeGroups.set(group);
+    }
+    KeyPages compacted = new KeyPages();
+    for (int group = freeGroups.nextClearBit(0);
+        group < size;
+        group = freeGroups.nextClearBit(group + 1)) {
+      addresses[group] =
+          compacted.addKey(getKeyPage(group), getKeyOffset(group), getKeyLength(group));
+    }
+    pages = compacted;
+    removedBytes = 0;
   }
 
   @Override
@@ -297,7 +347,7 @@ final class BytesKeyIndex implements KeyIndex {
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       long entry = slots[slot];
       if (entry == 0) {
-        slots[slot] = (long) hash << 32 | (size + 1L);
+        slots[slot] = (long) hash << 32 | ((freeGroup < 0 ? size : freeGroup) + 1L);
         return appendKey(offset, length);
       }
       int group = (int) entry - 1;
@@ -311,7 +361,14 @@ final class BytesKeyIndex implements KeyIndex {
 
   private int appendKey(int offset, int length) {
     maxKeyBytes = Math.max(maxKeyBytes, length);
-    addresses[size++] = pages.addKey(probeBytes.getArray(), offset, length);
+    long address = pages.addKey(probeBytes.getArray(), offset, length);
+    if (freeGroup >= 0) {
+      int group = freeGroup;
+      freeGroup = (int) addresses[group];
+      addresses[group] = address;
+      return group;
+    }
+    addresses[size++] = address;
     if (size == addresses.length) {
       grow();
     }

@@ -9,7 +9,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
 
 /** COUNT. */
-final class CountAccumulator implements Accumulator {
+final class CountAccumulator implements RetractableAccumulator {
   private long[] counts = new long[0];
 
   @Override
@@ -41,6 +41,13 @@ final class CountAccumulator implements Accumulator {
   public void merge(WireReader reader, int[] groups) {
     for (int group : groups) {
       counts[group] += reader.readVarLong();
+    }
+  }
+
+  @Override
+  public void retract(WireReader reader, int[] groups) {
+    for (int group : groups) {
+      counts[group] -= reader.readVarLong();
     }
   }
 

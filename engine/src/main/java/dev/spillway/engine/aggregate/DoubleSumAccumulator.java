@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.math.BigInteger;
@@ -15,7 +16,8 @@ import java.util.Arrays;
  * <p>The exponent range is cut into bins of 30 bits at fixed positions. A group keeps an integer
  * sum for the highest bin that any input has reached and for the three below it. No carry passes
  * between bins, so each bin's sum, and which bins are dropped, depends only on the set of inputs.
- * At least 90 bits below the largest input's leading bit are kept, and a bin holds 2^33 additions.
+ * At least 90 bits below the largest input's leading bit are kept. A bin's long holds 2^33
+ * additions, which no task reaches. A merge that overflows it continues in a second long.
  */
 final class DoubleSumAccumulator implements Accumulator {
   private static final int BIN_BITS = 30;
@@ -24,11 +26,17 @@ final class DoubleSumAccumulator implements Accumulator {
   private static final int FRACTION_BITS = 52;
   private static final int MAX_BIN = (0x7FF + FRACTION_BITS) / BIN_BITS;
 
+  /** Joins the encoded top bin of a group whose bins are each followed by a carry. */
+  private static final int HAS_CARRIES = 0x80;
+
   /** The exponent of bit 0 of bin 0, which is that of the smallest subnormal. */
   private static final int LOWEST_EXPONENT = -1074;
 
   /** Per group: the sums of its top bin and of the ones below, in that order. */
   private long[] bins = new long[0];
+
+  /** For each element of {@link #bins}: a multiple of 2^64. It is empty until one is not 0. */
+  private long[] carries = new long[0];
 
   /** Per group: the top bin's index, at least {@code BIN_COUNT - 1}; 0 without input. */
   private byte[] topBins = new byte[0];
@@ -36,12 +44,13 @@ final class DoubleSumAccumulator implements Accumulator {
   @Override
   public void grow(int capacity) {
     bins = Arrays.copyOf(bins, Math.multiplyExact(BIN_COUNT, capacity));
+    carries = carries.length == 0 ? carries : Arrays.copyOf(carries, bins.length);
     topBins = Arrays.copyOf(topBins, capacity);
   }
 
   @Override
   public long getMemoryBytes() {
-    return 8L * bins.length + topBins.length;
+    return 8L * (bins.length + (long) carries.length) + topBins.length;
   }
 
   @Override
@@ -82,6 +91,9 @@ final class DoubleSumAccumulator implements Accumulator {
       int base = group * BIN_COUNT;
       for (int depth = BIN_COUNT - 1; depth >= 0; depth--) {
         bins[base + depth] = depth >= distance ? bins[base + depth - distance] : 0;
+        if (carries.length > 0) {
+          carries[base + depth] = depth >= distance ? carries[base + depth - distance] : 0;
+        }
       }
       topBins[group] = (byte) topBin;
     }
@@ -90,9 +102,13 @@ final class DoubleSumAccumulator implements Accumulator {
   @Override
   public void write(WireWriter writer, int[] groups) {
     for (int group : groups) {
-      writer.writeByte(topBins[group]);
+      boolean hasCarries = hasCarries(group);
+      writer.writeByte(topBins[group] | (hasCarries ? HAS_CARRIES : 0));
       for (int depth = 0; depth < BIN_COUNT && topBins[group] != 0; depth++) {
         writer.writeSignedVarLong(bins[group * BIN_COUNT + depth]);
+        if (hasCarries) {
+          writer.writeSignedVarLong(carries[group * BIN_COUNT + depth]);
+        }
       }
     }
   }
@@ -100,11 +116,41 @@ final class DoubleSumAccumulator implements Accumulator {
   @Override
   public void merge(WireReader reader, int[] groups) {
     for (int group : groups) {
-      int topBin = reader.readByte();
+      int header = reader.readByte();
+      int topBin = header & ~HAS_CARRIES;
       raiseTopBin(group, topBin);
       for (int depth = 0; depth < BIN_COUNT && topBin != 0; depth++) {
-        addToBin(group, topBin - depth, reader.readSignedVarLong());
+        long value = reader.readSignedVarLong();
+        long carry = header == topBin ? 0 : reader.readSignedVarLong();
+        int ownDepth = topBins[group] - topBin + depth;
+        if (ownDepth < BIN_COUNT) {
+          mergeBin(group * BIN_COUNT + ownDepth, value, carry);
+        }
       }
+    }
+  }
+
+  private void mergeBin(int index, long value, long carry) {
+    long addedCarry = carry + (Decimals.isSumOverflow(bins[index], value) ? Long.signum(value) : 0);
+    bins[index] += value;
+    if (addedCarry != 0) {
+      carries = carries.length == 0 ? new long[bins.length] : carries;
+      carries[index] += addedCarry;
+    }
+  }
+
+  private boolean hasCarries(int group) {
+    return carries.length > 0
+        && Arrays.stream(carries, group * BIN_COUNT, (group + 1) * BIN_COUNT)
+            .anyMatch(carry -> carry != 0);
+  }
+
+  @Override
+  public void clear(int group) {
+    topBins[group] = 0;
+    Arrays.fill(bins, group * BIN_COUNT, (group + 1) * BIN_COUNT, 0);
+    if (carries.length > 0) {
+      Arrays.fill(carries, group * BIN_COUNT, (group + 1) * BIN_COUNT, 0);
     }
   }
 
@@ -130,6 +176,9 @@ final class DoubleSumAccumulator implements Accumulator {
     BigInteger sum = BigInteger.ZERO;
     for (int depth = 0; depth < BIN_COUNT; depth++) {
       sum = sum.shiftLeft(BIN_BITS).add(BigInteger.valueOf(bins[group * BIN_COUNT + depth]));
+      if (carries.length > 0) {
+        sum = sum.add(BigInteger.valueOf(carries[group * BIN_COUNT + depth]).shiftLeft(Long.SIZE));
+      }
     }
     int exponent = LOWEST_EXPONENT + BIN_BITS * (topBins[group] - BIN_COUNT + 1);
     result.setDouble(row, Math.scalb(sum.doubleValue(), exponent));

@@ -11,6 +11,8 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * SUM of integers and unscaled decimals. A group's sum is a long plus, once that has overflowed, a
@@ -19,7 +21,7 @@ import java.util.Map;
  * <p>If a single value can exceed a long, every group has a slot for that BigInteger, because most
  * groups then need one, and a map entry would be five times as large.
  */
-final class ExactSumAccumulator implements Accumulator {
+final class ExactSumAccumulator implements RetractableAccumulator {
   private static final byte EMPTY = 0;
   private static final byte COMPACT = 1;
   private static final byte OVERFLOWED = 3;
@@ -35,6 +37,9 @@ final class ExactSumAccumulator implements Accumulator {
   /** Per group: the overflow in big-endian two's complement, in {@link #slotBytes} bytes. */
   private byte[] overflowSlots = new byte[0];
 
+  /** Per group: the merged states that had a value. A sum is NULL again after the last one. */
+  private int @Nullable [] stateCounts;
+
   private final int slotBytes;
 
   ExactSumAccumulator(boolean hasWideValues) {
@@ -46,11 +51,18 @@ final class ExactSumAccumulator implements Accumulator {
     sums = Arrays.copyOf(sums, capacity);
     states = Arrays.copyOf(states, capacity);
     overflowSlots = Arrays.copyOf(overflowSlots, Math.multiplyExact(slotBytes, capacity));
+    stateCounts = stateCounts == null ? null : Arrays.copyOf(stateCounts, capacity);
+  }
+
+  @Override
+  public void enableRetraction() {
+    stateCounts = new int[0];
   }
 
   @Override
   public long getMemoryBytes() {
-    return (9L + slotBytes) * sums.length + (long) OVERFLOW_ENTRY_BYTES * overflowByGroup.size();
+    return ((stateCounts == null ? 9L : 13L) + slotBytes) * sums.length
+        + (long) OVERFLOW_ENTRY_BYTES * overflowByGroup.size();
   }
 
   @Override
@@ -86,7 +98,38 @@ final class ExactSumAccumulator implements Accumulator {
       } else if (state == OVERFLOWED) {
         addOverflow(group, new BigInteger(reader.readBytes()));
       }
+      if (stateCounts != null && state != EMPTY) {
+        stateCounts[group]++;
+      }
     }
+  }
+
+  @Override
+  public void retract(WireReader reader, int[] groups) {
+    int[] counts = Objects.requireNonNull(stateCounts);
+    for (int group : groups) {
+      int state = reader.readByte();
+      if (state == COMPACT) {
+        // The complement, plus 1, negates Long.MIN_VALUE too.
+        addLong(group, ~reader.readSignedVarLong());
+        addLong(group, 1);
+      } else if (state == OVERFLOWED) {
+        addOverflow(group, new BigInteger(reader.readBytes()).negate());
+      }
+      if (state != EMPTY && --counts[group] == 0) {
+        clear(group);
+      }
+    }
+  }
+
+  @Override
+  public void clear(int group) {
+    if (states[group] == OVERFLOWED) {
+      overflowByGroup.remove(group);
+      Arrays.fill(overflowSlots, group * slotBytes, (group + 1) * slotBytes, (byte) 0);
+    }
+    sums[group] = 0;
+    states[group] = EMPTY;
   }
 
   @Override

@@ -26,7 +26,7 @@ import java.util.function.IntUnaryOperator;
  * The groups of one view with their partial aggregates. Executors, combiners and mergers all use
  * it. Its encoding is columnar: the group count, all keys, then all states of each aggregate.
  */
-public final class GroupTable implements OutputState {
+public final class GroupTable implements OutputState, GroupSource {
   private static final int LONG_STRING_BYTES = 128;
   private static final int MAX_NUMBER_STATE_BYTES = 20;
   private static final int NO_SET_LIMIT = -1;
@@ -48,13 +48,17 @@ public final class GroupTable implements OutputState {
   }
 
   private GroupTable(ViewDefinition view, KeyIndex keys) {
+    this(
+        view,
+        keys,
+        view.aggregates().stream().map(Accumulator::create).toArray(Accumulator[]::new));
+  }
+
+  GroupTable(ViewDefinition view, KeyIndex keys, Accumulator[] accumulators) {
     this.keys = keys;
+    this.accumulators = accumulators;
     keyTypes = listKeyTypes(view);
     aggregates = view.aggregates();
-    accumulators = new Accumulator[view.aggregates().size()];
-    for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index] = Accumulator.create(view.aggregates().get(index));
-    }
   }
 
   private static List<DataType> listKeyTypes(ViewDefinition view) {
@@ -81,6 +85,11 @@ public final class GroupTable implements OutputState {
     return accumulators[aggregateIndex];
   }
 
+  KeyIndex getKeys() {
+    return keys;
+  }
+
+  @Override
   public int getGroupCount() {
     return keys.getSize();
   }
@@ -99,7 +108,7 @@ public final class GroupTable implements OutputState {
     return byteCount;
   }
 
-  /** Returns at least the length of the strings of any one group. */
+  @Override
   public long getMaxGroupBytes() {
     long byteCount = keys.getMaxKeyBytes();
     for (Accumulator accumulator : accumulators) {
@@ -200,9 +209,7 @@ public final class GroupTable implements OutputState {
     int[] sizes = new int[keyGroupCount];
     for (int group = 0; group < keyGroupByGroup.length; group++) {
       keyGroupByGroup[group] =
-          keyGroupCount == 1
-              ? 0
-              : keyGroups.getKeyGroup(keyGroups.getVirtualGroup(keys.computeKeyHash(group)));
+          keyGroupCount == 1 ? 0 : keyGroups.getKeyGroup(getVirtualGroup(group, keyGroups));
       sizes[keyGroupByGroup[group]] += emptyGroups.get(group) ? 0 : 1;
     }
     int[][] members = new int[keyGroupCount][];
@@ -237,6 +244,10 @@ public final class GroupTable implements OutputState {
       }
     }
     return slices;
+  }
+
+  public int getVirtualGroup(int group, KeyGroups keyGroups) {
+    return keyGroups.getVirtualGroup(keys.computeKeyHash(group));
   }
 
   public int getResultGroup(int group, KeyGroups resultGroups) {
@@ -328,15 +339,13 @@ public final class GroupTable implements OutputState {
     return keys.compareGroups(left, right);
   }
 
-  /**
-   * Loads the keys of {@code count} groups from index {@code start} into rows from 0. Several
-   * threads may load at once, while none changes the table.
-   */
+  /** Several threads may load at once, while none changes the table. */
+  @Override
   public void loadKeys(int[] groups, int start, int count, ValueVector[] keyVectors) {
     keys.load(groups, start, count, keyVectors);
   }
 
-  /** As {@link #loadKeys}, for the results of the aggregates. */
+  @Override
   public void loadResults(int[] groups, int start, int count, ValueVector[] resultVectors) {
     for (int index = 0; index < accumulators.length; index++) {
       for (int row = 0; row < count; row++) {

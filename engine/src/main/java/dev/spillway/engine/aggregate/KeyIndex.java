@@ -48,6 +48,15 @@ public interface KeyIndex {
   /** Reads {@code groups.length} keys, adds those that are new, and fills {@code groups}. */
   void merge(WireReader reader, int[] groups);
 
+  /**
+   * Forgets the key of {@code group}, and gives that number to a later key. Until then, {@link
+   * #getSize} and {@link #listGroups} still count it.
+   */
+  void remove(int group);
+
+  /** Frees the bytes of removed keys, if they exceed {@code maxRatio} times those of the others. */
+  default void compact(double maxRatio) {}
+
   /** Reads {@code groupCount} keys of {@code types}, and throws unless they can be merged. */
   void validate(WireReader reader, int groupCount, List<DataType> types);
 

@@ -62,6 +62,12 @@ final class LongExtremeAccumulator implements Accumulator {
   }
 
   @Override
+  public void clear(int group) {
+    maxima[group] = Long.MIN_VALUE;
+    hasValue[group] = false;
+  }
+
+  @Override
   public void validate(WireReader reader, int groupCount, DataType type) {
     for (int index = 0; index < groupCount; index++) {
       if (reader.readBoolean()) {

@@ -22,6 +22,9 @@ final class LongKeyIndex implements KeyIndex {
   private int size;
   private int nullGroup = -1;
 
+  /** The last removed group, or -1. Its element of {@link #keyByGroup} is the one before. */
+  private int freeGroup = -1;
+
   @Override
   public int getSize() {
     return size;
@@ -64,6 +67,30 @@ final class LongKeyIndex implements KeyIndex {
     for (int index = 0; index < keys.length; index++) {
       groups[index] = index == nullIndex ? findOrAddNull() : findOrAdd(keys[index]);
     }
+  }
+
+  @Override
+  public void remove(int group) {
+    if (group == nullGroup) {
+      nullGroup = -1;
+    } else {
+      int mask = slots.length - 1;
+      int hole = computeSlotHash(keyByGroup[group]) & mask;
+      while (slots[hole] != group + 1) {
+        hole = (hole + 1) & mask;
+      }
+      // Each later key of the cluster moves into the hole, unless that is before its first slot.
+      for (int slot = (hole + 1) & mask; slots[slot] != 0; slot = (slot + 1) & mask) {
+        int firstSlot = computeSlotHash(keyByGroup[slots[slot] - 1]);
+        if (((slot - firstSlot) & mask) >= ((slot - hole) & mask)) {
+          slots[hole] = slots[slot];
+          hole = slot;
+        }
+      }
+      slots[hole] = 0;
+    }
+    keyByGroup[group] = freeGroup;
+    freeGroup = group;
   }
 
   @Override
@@ -136,7 +163,7 @@ final class LongKeyIndex implements KeyIndex {
 
   private int findOrAddNull() {
     if (nullGroup < 0) {
-      nullGroup = size;
+      nullGroup = getNextGroup();
       appendKey(0);
     }
     return nullGroup;
@@ -147,7 +174,7 @@ final class LongKeyIndex implements KeyIndex {
     for (int slot = computeSlotHash(key) & mask; ; slot = (slot + 1) & mask) {
       int group = slots[slot] - 1;
       if (group < 0) {
-        slots[slot] = size + 1;
+        slots[slot] = getNextGroup() + 1;
         return appendKey(key);
       }
       if (keyByGroup[group] == key) {
@@ -156,7 +183,17 @@ final class LongKeyIndex implements KeyIndex {
     }
   }
 
+  private int getNextGroup() {
+    return freeGroup < 0 ? size : freeGroup;
+  }
+
   private int appendKey(long key) {
+    if (freeGroup >= 0) {
+      int group = freeGroup;
+      freeGroup = (int) keyByGroup[group];
+      keyByGroup[group] = key;
+      return group;
+    }
     keyByGroup[size++] = key;
     if (size == keyByGroup.length) {
       grow();

@@ -72,6 +72,7 @@ final class VarianceAccumulator implements Accumulator {
     return 4L * momentsByGroup.length + momentBytes;
   }
 
+  @Override
   public void clear(int group) {
     Moments moments = momentsByGroup[group];
     momentBytes -= moments == null ? 0 : moments.countedBytes;

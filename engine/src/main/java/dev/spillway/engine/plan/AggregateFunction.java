@@ -37,7 +37,12 @@ public enum AggregateFunction {
    */
   FIRST_VALUE,
   /** As FIRST_VALUE, of the highest tuple. */
-  LAST_VALUE;
+  LAST_VALUE,
+  /**
+   * The result of any other aggregate, as it leaves the running state of a long window. A group has
+   * one such value, so it is never merged with another. No stored plan has this function.
+   */
+  FINISHED;
 
   public boolean isPercentile() {
     return this == PERCENTILE || this == APPROX_PERCENTILE;

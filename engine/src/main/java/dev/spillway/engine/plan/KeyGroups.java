@@ -1,5 +1,7 @@
 package dev.spillway.engine.plan;
 
+import java.util.Objects;
+
 /**
  * Divides the keys of a view among {@code count} merges.
  *
@@ -58,5 +60,17 @@ public record KeyGroups(int partitionCount, int count) {
     // middle, where it takes half as many keys away from the others' ranges as at an end.
     int rangeNumber = Math.min(2 * rangeIndex, 2 * (rangeCount - rangeIndex) - 1);
     return rangeNumber * partitionCount + partition;
+  }
+
+  /** Returns the virtual groups for which {@link #getKeyGroup} returns {@code keyGroup}. */
+  public VirtualGroupRange getRange(int keyGroup) {
+    int partition = Objects.checkIndex(keyGroup, count) % partitionCount;
+    int rangeCount = Math.ceilDiv(count - partition, partitionCount);
+    int rangeNumber = keyGroup / partitionCount;
+    int rangeIndex = rangeNumber % 2 == 0 ? rangeNumber / 2 : rangeCount - (rangeNumber + 1) / 2;
+    int base = partition * VIRTUAL_GROUPS_PER_PARTITION;
+    return new VirtualGroupRange(
+        base + Math.ceilDiv(rangeIndex * VIRTUAL_GROUPS_PER_PARTITION, rangeCount),
+        base + Math.ceilDiv((rangeIndex + 1) * VIRTUAL_GROUPS_PER_PARTITION, rangeCount));
   }
 }

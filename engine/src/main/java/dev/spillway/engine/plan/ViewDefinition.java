@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A result stream: filter, group and aggregate per tumbling window, then HAVING, top-k and output.
+ * A result stream: filter, group and aggregate per window, then HAVING, top-k and output.
  *
  * <p>A group exists only if a record passed {@code filter}, also in a view without group keys.
  *
@@ -28,7 +28,7 @@ public record ViewDefinition(
     String name,
     String sql,
     int tableId,
-    long windowMillis,
+    Window window,
     Optional<Unnest> unnest,
     Expression filter,
     List<Expression> groupKeys,
@@ -40,6 +40,63 @@ public record ViewDefinition(
     groupKeys = List.copyOf(groupKeys);
     aggregates = List.copyOf(aggregates);
     outputs = List.copyOf(outputs);
+  }
+
+  /** Creates a view with tumbling windows of {@code windowMillis}. */
+  public ViewDefinition(
+      int id,
+      String name,
+      String sql,
+      int tableId,
+      long windowMillis,
+      Optional<Unnest> unnest,
+      Expression filter,
+      List<Expression> groupKeys,
+      List<Aggregate> aggregates,
+      Expression having,
+      Optional<TopK> topK,
+      List<NamedExpression> outputs) {
+    this(
+        id,
+        name,
+        sql,
+        tableId,
+        Window.tumble(windowMillis),
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        having,
+        topK,
+        outputs);
+  }
+
+  /** Returns the time between the ends of two consecutive windows. */
+  public long windowMillis() {
+    return window.stepMillis();
+  }
+
+  /** Returns whether {@code other} differs only in what follows the aggregate. */
+  public boolean hasSameAggregate(ViewDefinition other) {
+    return tableId == other.tableId
+        && window.equals(other.window)
+        && unnest.equals(other.unnest)
+        && filter.equals(other.filter)
+        && groupKeys.equals(other.groupKeys)
+        && aggregates.equals(other.aggregates);
+  }
+
+  /** Returns a copy whose tables hold the results of the aggregates, instead of their states. */
+  public ViewDefinition withFinishedAggregates() {
+    List<Aggregate> finished =
+        aggregates.stream()
+            .map(
+                entry ->
+                    new Aggregate(
+                        AggregateFunction.FINISHED, entry.argument(), entry.filter(), entry.type()))
+            .toList();
+    return new ViewDefinition(
+        id, name, sql, tableId, window, unnest, filter, groupKeys, finished, having, topK, outputs);
   }
 
   public OutputId getOutputId() {
@@ -160,7 +217,7 @@ public record ViewDefinition(
         name,
         copySql,
         tableId,
-        windowMillis,
+        window,
         unnest.map(
             entry ->
                 new Unnest(
@@ -180,7 +237,7 @@ public record ViewDefinition(
     writer.writeString(name);
     writer.writeString(sql);
     writer.writeVarInt(tableId);
-    writer.writeVarLong(windowMillis);
+    window.writeTo(writer);
     writer.writeBoolean(unnest.isPresent());
     if (unnest.isPresent()) {
       unnest.get().writeTo(writer);
@@ -202,7 +259,7 @@ public record ViewDefinition(
         reader.readString(),
         reader.readString(),
         reader.readVarInt(),
-        reader.readVarLong(),
+        Window.readFrom(reader),
         reader.getVersion() > 1 && reader.readBoolean()
             ? Optional.of(Unnest.readFrom(reader))
             : Optional.empty(),

@@ -1,6 +1,6 @@
 package dev.spillway.engine.result;
 
-import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.GroupSource;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
@@ -37,7 +37,7 @@ final class GroupCursor {
   /** The loaded rows. Users may narrow it. */
   final Selection rows;
 
-  private final GroupTable table;
+  private final GroupSource table;
   private final ByteArena arena = new ByteArena(256);
   private final ValueVector[] aggregates;
   private final long windowStart;
@@ -45,7 +45,7 @@ final class GroupCursor {
   private int literalBytes = -1;
 
   GroupCursor(
-      ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
+      ViewDefinition view, GroupSource table, long windowStart, long windowEnd, int maxRowBytes) {
     this.maxRowBytes = maxRowBytes;
     this.table = table;
     this.windowStart = windowStart;

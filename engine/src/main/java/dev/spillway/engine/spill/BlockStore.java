@@ -11,4 +11,10 @@ import java.util.function.Supplier;
  * @param writer stores a block and returns its reader. It may throw, and an operation that it
  *     interrupts changes nothing
  */
-public record BlockStore(int blockBytes, Function<ByteBuffer, Supplier<ByteBuffer>> writer) {}
+public record BlockStore(int blockBytes, Function<ByteBuffer, Supplier<ByteBuffer>> writer) {
+  /** A reader that lets long-lived state tell the store that its block is no longer needed. */
+  public interface ReleasableReader extends Supplier<ByteBuffer>, AutoCloseable {
+    @Override
+    void close();
+  }
+}

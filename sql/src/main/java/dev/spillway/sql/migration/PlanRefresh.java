@@ -151,7 +151,7 @@ public final class PlanRefresh {
     aggregateIndexes =
         aggregates.stream().map(aggregates.stream().distinct().toList()::indexOf).toList();
     return List.of(
-        view.windowMillis(),
+        view.window(),
         view.unnest().map(Unnest::isOuter),
         aggregates.stream().distinct().toList(),
         view.outputs().stream().map(NamedExpression::name).toList(),

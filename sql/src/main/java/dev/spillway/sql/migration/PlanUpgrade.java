@@ -75,7 +75,7 @@ public final class PlanUpgrade {
         view.name(),
         view.sql(),
         view.tableId(),
-        view.windowMillis(),
+        view.window(),
         view.unnest(),
         view.filter(),
         keys,

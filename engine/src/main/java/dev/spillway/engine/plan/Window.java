@@ -1,0 +1,90 @@
+package dev.spillway.engine.plan;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+
+/**
+ * The windows of a view. Time is divided into <em>steps</em>, and exactly one window ends at the
+ * end of each step, so a window's end identifies it. A window consists of whole steps.
+ *
+ * <p>With a step of 1 s and a size of 3 s, the windows that end at 4, 5, 6 and 7 s start at 1, 2, 3
+ * and 4 s for {@link Kind#HOP}, and at 3, 3, 3 and 6 s for {@link Kind#CUMULATE}.
+ *
+ * @param sizeMillis the length of the longest window; a multiple of {@code stepMillis}
+ * @param offsetMillis the start of some window. It is reduced to the first one from the epoch on
+ */
+public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMillis) {
+  /** The longest TUMBLE that is merged from its panes at its end, without running state. */
+  private static final long MAX_STATELESS_MILLIS = 60_000;
+
+  /** The first plan format with other windows than TUMBLE. */
+  private static final int KIND_VERSION = 4;
+
+  /** The ordinals are part of the plan encoding. */
+  public enum Kind {
+    TUMBLE,
+    HOP,
+    CUMULATE
+  }
+
+  /** Windows of a single step are always of the kind {@link Kind#TUMBLE}. */
+  public Window {
+    if (stepMillis < 1
+        || sizeMillis < stepMillis
+        || sizeMillis % stepMillis != 0
+        || (kind == Kind.TUMBLE && sizeMillis != stepMillis)) {
+      throw new IllegalArgumentException(
+          "%s cannot have sizeMillis %d and stepMillis %d".formatted(kind, sizeMillis, stepMillis));
+    }
+    kind = sizeMillis == stepMillis ? Kind.TUMBLE : kind;
+    offsetMillis = Math.floorMod(offsetMillis, kind == Kind.HOP ? stepMillis : sizeMillis);
+  }
+
+  public static Window tumble(long sizeMillis) {
+    return new Window(Kind.TUMBLE, sizeMillis, sizeMillis, 0);
+  }
+
+  /** Returns whether the view keeps its aggregates from one pane to the next. */
+  public boolean hasRunningState() {
+    return kind != Kind.TUMBLE || sizeMillis > MAX_STATELESS_MILLIS || offsetMillis != 0;
+  }
+
+  /** Returns the number of steps of the longest window. */
+  public int getStepCount() {
+    return Math.toIntExact(sizeMillis / stepMillis);
+  }
+
+  /** Returns the start of the step that contains {@code timeMillis}. */
+  public long getStepStart(long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis - offsetMillis, stepMillis);
+  }
+
+  /** Returns the exclusive end of the step that contains {@code timeMillis}. */
+  public long getStepEnd(long timeMillis) {
+    return getStepStart(timeMillis) + stepMillis;
+  }
+
+  public boolean isStepBoundary(long timeMillis) {
+    return getStepStart(timeMillis) == timeMillis;
+  }
+
+  /** Returns the start of the window that ends at the step boundary {@code endMillis}. */
+  public long getStart(long endMillis) {
+    return kind == Kind.CUMULATE
+        ? endMillis - 1 - Math.floorMod(endMillis - 1 - offsetMillis, sizeMillis)
+        : endMillis - sizeMillis;
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeVarLong(sizeMillis).writeEnum(kind);
+    writer.writeVarLong(stepMillis).writeVarLong(offsetMillis);
+  }
+
+  public static Window readFrom(WireReader reader) {
+    long sizeMillis = reader.readVarLong();
+    return reader.getVersion() < KIND_VERSION
+        ? tumble(sizeMillis)
+        : new Window(
+            reader.readEnum(Kind.values()), sizeMillis, reader.readVarLong(), reader.readVarLong());
+  }
+}

@@ -1,0 +1,93 @@
+package dev.spillway.engine.running;
+
+import dev.spillway.engine.aggregate.GroupBlocks;
+import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.function.Consumer;
+
+/**
+ * Encoded groups that wait to be merged. Adding only appends, so a key can be in several blocks.
+ * They are merged whenever their size has doubled, which costs constant time for each added group.
+ */
+final class GroupBuffer {
+  private static final int BLOCK_BYTES = 256 << 10;
+  private static final int MIN_COMPACTION_BYTES = 4 << 10;
+
+  private final ViewDefinition view;
+  private final BlockQueue blocks = new BlockQueue();
+
+  /** The length of the first blocks, which come from one table. */
+  private long distinctBytes;
+
+  GroupBuffer(ViewDefinition view) {
+    this.view = view;
+  }
+
+  /** Returns {@code groups} as arguments of {@link GroupTable#merge}, each of a limited size. */
+  static Iterator<ByteBuffer> encodeBlocks(GroupTable table, int[] groups) {
+    return new GroupBlocks(table, BLOCK_BYTES).encodeBlocks(groups);
+  }
+
+  boolean isEmpty() {
+    return blocks.isEmpty();
+  }
+
+  long getMemoryBytes() {
+    return blocks.getMemoryBytes();
+  }
+
+  long getContentBytes() {
+    return blocks.getContentBytes();
+  }
+
+  /** Adds {@code encodedBlocks}, which come from one table. */
+  void addBlocks(Iterator<ByteBuffer> encodedBlocks) {
+    boolean wasEmpty = blocks.isEmpty();
+    encodedBlocks.forEachRemaining(bytes -> blocks.add(new Block(bytes)));
+    distinctBytes = wasEmpty ? blocks.getContentBytes() : distinctBytes;
+    if (!blocks.hasSpilledBlocks()) {
+      compactIfDoubled();
+    }
+  }
+
+  void mergeInto(GroupTable table) {
+    blocks.readBlocks(table::merge);
+  }
+
+  /** Passes all blocks to {@code consumer}, which must release them. */
+  void drainBlocks(Consumer<Block> consumer) {
+    if (!blocks.hasSpilledBlocks() && distinctBytes < blocks.getContentBytes()) {
+      compact();
+    }
+    while (!blocks.isEmpty()) {
+      consumer.accept(blocks.remove());
+    }
+    distinctBytes = 0;
+  }
+
+  void spillBlocks(BlockStore store) {
+    compactIfDoubled();
+    blocks.spillBlocks(store);
+  }
+
+  void clear() {
+    blocks.clear();
+    distinctBytes = 0;
+  }
+
+  private void compactIfDoubled() {
+    if (blocks.getContentBytes() > 2 * distinctBytes + MIN_COMPACTION_BYTES) {
+      compact();
+    }
+  }
+
+  private void compact() {
+    GroupTable table = new GroupTable(view);
+    mergeInto(table);
+    clear();
+    addBlocks(encodeBlocks(table, table.listGroups()));
+  }
+}

@@ -1,0 +1,232 @@
+package dev.spillway.engine.running;
+
+import dev.spillway.engine.aggregate.GroupTable;
+import dev.spillway.engine.aggregate.RunningTable;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
+import dev.spillway.engine.result.GroupClassifier;
+import dev.spillway.engine.spill.BlockStore;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running state of a small range of virtual groups. It is the unit of all work that is linear
+ * in the state, such as rehashing and spilling, so none of that takes long.
+ *
+ * <p>The invariant: the window's committed input is the table merged with the buffer. A shard is in
+ * one of two states:
+ *
+ * <ul>
+ *   <li><em>Resident.</em> The table of a HOP has the complete steps, and the buffer has the panes
+ *       of the current one. In any other window the buffer is empty.
+ *   <li><em>Evicted.</em> There is no table in memory. A HOP computes it from its log at each step.
+ *       Any other window has all its groups in the buffer.
+ * </ul>
+ */
+final class Shard {
+  /** A table is rebuilt when it has this many times the capacity that its groups need. */
+  private static final int MAX_CAPACITY_FACTOR = 4;
+
+  private static final int MIN_SHRUNK_CAPACITY = 256;
+
+  private final double phase;
+  private final boolean isSliding;
+  private final StepLog log = new StepLog();
+  private final GroupBuffer buffer;
+  private ViewDefinition view;
+
+  /** It is null while the shard is evicted, and before its first input. */
+  private @Nullable IndexedTable table;
+
+  /** The step that has the number 0 in the table. */
+  private long baseStep;
+
+  private boolean isEvicted;
+
+  /** The sizes when the shard last had a table, which estimate those of an evicted shard. */
+  private long evictedGroupCount;
+
+  private long evictedTableBytes;
+
+  /** {@code phase} is from 0 to 1. Shards that differ in it do rare work at different steps. */
+  Shard(ViewDefinition view, double phase) {
+    this.view = view;
+    this.phase = phase;
+    isSliding = view.window().kind() == Window.Kind.HOP;
+    buffer = new GroupBuffer(view);
+  }
+
+  boolean isEmpty() {
+    return table == null && buffer.isEmpty() && log.isEmpty();
+  }
+
+  boolean isEvicted() {
+    return isEvicted;
+  }
+
+  long getGroupCount() {
+    return table == null ? evictedGroupCount : table.getTable().getLiveGroupCount();
+  }
+
+  long getMemoryBytes() {
+    return log.getMemoryBytes()
+        + buffer.getMemoryBytes()
+        + (table == null ? 0 : table.getMemoryBytes());
+  }
+
+  /** Returns an estimate of the memory that {@link #loadTable} would add. */
+  long estimateLoadBytes() {
+    return Math.max(evictedTableBytes, 2 * (log.getContentBytes() + buffer.getContentBytes()));
+  }
+
+  void replaceView(ViewDefinition replacement) {
+    view = replacement;
+    if (table != null) {
+      table.resetIndex(replacement);
+    }
+  }
+
+  /** Adds input of the current step, which comes from one table. */
+  void addGroups(Iterator<ByteBuffer> blocks) {
+    if (!isSliding && !isEvicted) {
+      blocks.forEachRemaining(block -> addToTable(block, 0));
+    } else {
+      buffer.addBlocks(blocks);
+    }
+  }
+
+  /** Ends {@code step} of a HOP, and expires the steps before {@code firstStep}. */
+  void slide(long step, long firstStep) {
+    if (step < firstStep) {
+      clear();
+      return;
+    }
+    log.removeBefore(
+        firstStep,
+        (groups, expiredStep) -> {
+          if (table != null) {
+            table.expireStep(groups, (int) (expiredStep - baseStep));
+          }
+        });
+    buffer.drainBlocks(
+        block -> {
+          if (!isEvicted) {
+            addToTable(block.read(), step);
+          }
+          if (block.isSpilled()) {
+            log.appendSpilled(block, step);
+          } else {
+            log.append(block.read(), step);
+          }
+        });
+    if (log.isEmpty()) {
+      clear();
+    } else if (table != null) {
+      table.removeExpiredGroups();
+    }
+  }
+
+  /** Rebuilds the table of a HOP and returns true, if most of its groups have expired. */
+  boolean tryShrinkTable() {
+    RunningTable groups = table == null ? null : table.getTable();
+    if (!isSliding
+        || groups == null
+        || groups.getCapacity()
+            < MIN_SHRUNK_CAPACITY + MAX_CAPACITY_FACTOR * (long) groups.getLiveGroupCount()) {
+      return false;
+    }
+    table = null;
+    log.readEntries(this::addToTable);
+    return true;
+  }
+
+  void refreshIndex(GroupClassifier classifier) {
+    if (table != null) {
+      table.refreshIndex(classifier);
+    }
+  }
+
+  /** Passes on the groups that can have a row, with the {@code inputGroups} of {@code input}. */
+  void finishStep(GroupTable input, int[] inputGroups, StepOutput output) {
+    if (isEmpty() && inputGroups.length == 0) {
+      return;
+    }
+    if (isEvicted) {
+      log.readEntries(this::addToTable);
+    }
+    IndexedTable current = table == null ? new IndexedTable(view, phase) : table;
+    if (isEvicted && table != null) {
+      dropTable();
+    }
+    if (GroupClassifier.dependsOnWindow(view)) {
+      current.markAllStale();
+    }
+    if (buffer.isEmpty()) {
+      current.finishStep(input, inputGroups, output);
+    } else {
+      GroupTable pending = new GroupTable(view);
+      buffer.mergeInto(pending);
+      GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(pending::merge);
+      current.finishStep(pending, pending.listGroups(), output);
+    }
+  }
+
+  /** Moves the log to {@code store}. It is read only once more, in order, so that costs little. */
+  void spillLog(BlockStore store) {
+    log.spillPages(store);
+  }
+
+  /** Moves everything to {@code store}. */
+  void evict(BlockStore store) {
+    if (table != null) {
+      if (!isSliding) {
+        RunningTable groups = table.getTable();
+        buffer.addBlocks(GroupBuffer.encodeBlocks(groups.asGroupTable(), groups.listLiveGroups()));
+      }
+      dropTable();
+    }
+    isEvicted = true;
+    log.spillPages(store);
+    buffer.spillBlocks(store);
+  }
+
+  /** Makes an evicted shard resident. */
+  void loadTable() {
+    isEvicted = false;
+    evictedGroupCount = 0;
+    evictedTableBytes = 0;
+    log.readEntries(this::addToTable);
+    if (!isSliding) {
+      buffer.drainBlocks(
+          block -> {
+            addToTable(block.read(), 0);
+            block.release();
+          });
+    }
+  }
+
+  void clear() {
+    log.clear();
+    buffer.clear();
+    table = null;
+    isEvicted = false;
+    evictedGroupCount = 0;
+    evictedTableBytes = 0;
+  }
+
+  private void addToTable(ByteBuffer groups, long step) {
+    if (table == null) {
+      table = new IndexedTable(view, phase);
+      baseStep = step;
+    }
+    table.addStep(groups, (int) (step - baseStep));
+  }
+
+  private void dropTable() {
+    evictedGroupCount = getGroupCount();
+    evictedTableBytes = Objects.requireNonNull(table).getMemoryBytes();
+    table = null;
+  }
+}

@@ -1,0 +1,2 @@
+/** The state that a long window keeps from step to step. Start at {@code RunningState}. */
+package dev.spillway.engine.running;
