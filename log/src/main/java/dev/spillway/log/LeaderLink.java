@@ -2,6 +2,7 @@ package dev.spillway.log;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.consensus.health.StallMeter;
 import dev.spillway.log.consensus.identity.ClusterNetwork;
 import dev.spillway.log.consensus.message.ConsensusMessage.FeedReceipt;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
@@ -37,11 +38,10 @@ final class LeaderLink {
   private static final long RESEND_MILLIS = 200;
   private static final long CATCH_UP_REQUEST_MILLIS = 20;
 
-  private static final double STALL_MEMORY_MILLIS = 250;
-
   private final LogConfig config;
   private final LogEnvironment environment;
   private final ClockStepFilter wallClock;
+  private final StallMeter stallMeter;
   private final ClusterNetwork network;
   private final Supplier<SequencerState> state;
   private final Supplier<VoterStatus> voterStatus;
@@ -57,8 +57,6 @@ final class LeaderLink {
   private volatile int leaderId = -1;
   private volatile long lastFeedMillis;
   private long feedSentMillis;
-  private long lastTickMillis;
-  private double stallShare;
   private long lastSendMillis;
   private long lastCatchUpRequestMillis;
   private boolean needsResend;
@@ -74,6 +72,7 @@ final class LeaderLink {
     this.config = config;
     this.environment = environment;
     wallClock = new ClockStepFilter(environment.clock());
+    stallMeter = new StallMeter(environment.clock(), environment.timerLoop());
     this.network = network;
     this.state = state;
     this.voterStatus = voterStatus;
@@ -81,7 +80,10 @@ final class LeaderLink {
     token = environment.random().nextLong();
     lastSendMillis = environment.clock().getMonotonicMillis();
     lastCatchUpRequestMillis = lastSendMillis;
-    lastTickMillis = lastSendMillis;
+  }
+
+  void startStallMeter() {
+    stallMeter.startTimer();
   }
 
   long getToken() {
@@ -200,7 +202,6 @@ final class LeaderLink {
   /** Called at least twice per heartbeat interval. */
   void tick() {
     long nowMillis = environment.clock().getMonotonicMillis();
-    measureStall(nowMillis);
     lastReport = report.get();
     if (phase == NodePhase.WARMING_UP && isWarmedUp.getAsBoolean()) {
       phase = NodePhase.READY;
@@ -213,14 +214,6 @@ final class LeaderLink {
     if (nowMillis - lastSendMillis >= config.timing().getHeartbeatMillis() * 3 / 4) {
       send();
     }
-  }
-
-  /** Keeps a moving average of the share of time by which the ticks are late. */
-  private void measureStall(long nowMillis) {
-    double gapMillis = Math.max(1, nowMillis - lastTickMillis);
-    double share = Math.max(0, 1 - config.timing().getTickMillis() / gapMillis);
-    stallShare += (share - stallShare) * -Math.expm1(-gapMillis / STALL_MEMORY_MILLIS);
-    lastTickMillis = nowMillis;
   }
 
   /** Sends a heartbeat now. */
@@ -241,7 +234,7 @@ final class LeaderLink {
                 needsResend,
                 phase,
                 inputDelayMillis.getAsLong(),
-                (int) (100 * stallShare),
+                stallMeter.getStallPercent(),
                 voterStatus.get(),
                 lastReport,
                 isDiskFull.getAsBoolean(),

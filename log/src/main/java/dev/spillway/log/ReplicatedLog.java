@@ -146,6 +146,7 @@ public final class ReplicatedLog {
     environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> applyFeed(bytes));
     environment.network().listen(PeerChannel.BACKUP, mainLoop, snapshots);
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
+    link.startStallMeter();
     mainLoop.repeat(REPAIR_INTERVAL_MILLIS, this::stepRepair);
     mainLoop.repeat(RelayNetwork.BEACON_INTERVAL_MILLIS, this::exchangeBeacons);
   }

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param mainLoop runs the protocol logic and never blocks
  * @param consensusLoop runs Raft, and blocks on {@code consensusDisk}
+ * @param timerLoop runs only a timer, whose lateness shows whether the machine lacks CPU time
  * @param inputWriter blocks on {@code chunkDisk} for input chunks
  * @param resultWriter blocks on {@code chunkDisk} for result chunks
  * @param chunkReader blocks on reads of {@code chunkDisk}
@@ -24,6 +25,7 @@ public record LogEnvironment(
     RandomGenerator random,
     Scheduler mainLoop,
     Scheduler consensusLoop,
+    Scheduler timerLoop,
     Executor inputWriter,
     Executor resultWriter,
     Executor chunkReader,
@@ -38,6 +40,7 @@ public record LogEnvironment(
         random,
         mainLoop,
         consensusLoop,
+        timerLoop,
         inputWriter,
         resultWriter,
         chunkReader,

@@ -27,6 +27,9 @@ public record Member(
   /** The step at which a node has all its partitions, and also its key groups. */
   public static final int WARM_STEP = 5;
 
+  /** The step at which a node has all its partitions, but no key groups and no first replicas. */
+  public static final int ALL_PARTITIONS_STEP = 4;
+
   /** The step of a node that the leader does not hear. It has no work, but keeps its state. */
   public static final int SILENT_STEP = -1;
 

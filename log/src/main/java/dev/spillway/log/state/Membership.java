@@ -119,7 +119,7 @@ public final class Membership {
   /** As {@link #getOwner}, but each {@link Member#rampStep} is a quarter of a node's share. */
   public Member getPartitionLeader(int partition) {
     int round = partition / Math.max(1, permanentMembers.size());
-    return getOwner(partition, 1 + round % (Member.WARM_STEP - 1));
+    return getOwner(partition, 1 + round % Member.ALL_PARTITIONS_STEP);
   }
 
   private Member getOwner(int index, int requiredStep) {

@@ -254,6 +254,7 @@ public final class Node implements AutoCloseable {
         new Random(new SecureRandom().nextLong()),
         transport.getMainLoop(),
         transport.startLoop("consensus"),
+        transport.startLoop("stall-meter"),
         startThread("input-writer"),
         startThread("result-writer"),
         startThread("chunk-reader"),

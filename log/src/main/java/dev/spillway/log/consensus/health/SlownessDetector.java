@@ -8,8 +8,7 @@ import java.util.stream.LongStream;
  * one, and a cause that delays all nodes makes none of them slow.
  */
 public final class SlownessDetector {
-  /** An outlier exceeds twice the median by this many milliseconds or percentage points. */
-  private static final long MARGIN = 30;
+  private static final long MARGIN_MILLIS = 30;
 
   /** The bucket drains this many times more slowly than it fills. */
   private static final int DRAIN_DIVISOR = 4;
@@ -25,19 +24,22 @@ public final class SlownessDetector {
     levelMillis = isSlow ? thresholdMillis : 0;
   }
 
-  /** Returns the highest value that is no outlier among {@code values}. */
-  public static long computeLimit(LongStream values) {
-    long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + MARGIN;
+  /** Returns the longest delay that is no outlier among {@code delaysMillis}. */
+  public static long computeLimitMillis(LongStream delaysMillis) {
+    return computeLimit(delaysMillis, MARGIN_MILLIS);
   }
 
-  public void record(boolean isOutlier, long elapsedMillis) {
+  /** An outlier exceeds twice the median of {@code values} by more than {@code margin}. */
+  static long computeLimit(LongStream values, long margin) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + margin;
+  }
+
+  /** Notes the last {@code elapsedMillis}, and returns whether the node is slow and an outlier. */
+  public boolean record(boolean isOutlier, long elapsedMillis) {
     double changeMillis = isOutlier ? elapsedMillis : -(double) elapsedMillis / DRAIN_DIVISOR;
     levelMillis = Math.clamp(levelMillis + changeMillis, 0, 2.0 * thresholdMillis);
     isSlow = levelMillis >= thresholdMillis || (isSlow && levelMillis > 0);
-  }
-
-  public boolean isSlow() {
-    return isSlow;
+    return isSlow && isOutlier;
   }
 }

@@ -3,6 +3,7 @@ package dev.spillway.log.consensus.leader;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.health.NodeSessions;
 import dev.spillway.log.consensus.health.SlownessDetector;
+import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.NodePhase;
 import dev.spillway.log.consensus.raft.RaftReplica;
 import dev.spillway.log.consensus.raft.VoterProbes;
@@ -55,9 +56,8 @@ final class HandoverPolicy {
             .filter(id -> probes.getQuorumMillis(id) < timeoutMillis)
             .toList();
     long limitMillis =
-        SlownessDetector.computeLimit(others.stream().mapToLong(probes::getQuorumMillis));
-    boolean isOutlier = probes.getOwnQuorumMillis() > limitMillis;
-    slowness.record(isOutlier, elapsedMillis);
+        SlownessDetector.computeLimitMillis(others.stream().mapToLong(probes::getQuorumMillis));
+    boolean isCommitSlow = slowness.record(probes.getOwnQuorumMillis() > limitMillis, elapsedMillis);
     remainingTenureMillis -= elapsedMillis;
 
     // A node that the leader does not reach cannot serve.
@@ -70,9 +70,9 @@ final class HandoverPolicy {
         bestCount > probes.getOwnConnectedCount() ? partitionMillis + elapsedMillis : 0;
 
     Membership membership = replica.getState().getMembership();
-    boolean isCommitSlow = slowness.isSlow() && isOutlier;
     boolean isSuccessorHealthy = successors.stream().anyMatch(id -> isWarm(membership, id));
-    boolean hasLostWork = membership.findByNodeId(nodeId).filter(own -> !own.hasWork()).isPresent();
+    // The leader's own duties can cost it the first step, and would cost its successor the same.
+    boolean hasLostWork = membership.findByNodeId(nodeId).filter(own -> !own.isLive() || own.rampStep() < Member.ALL_PARTITIONS_STEP).isPresent();
     boolean isDue =
         isTerminating(nodeId)
             || (remainingTenureMillis <= 0
@@ -85,7 +85,12 @@ final class HandoverPolicy {
         .filter(_ -> isDue)
         .min(
             Comparator.comparing((VoterId id) -> !isWarm(membership, id))
-                .thenComparingLong(probes::getQuorumMillis));
+                .thenComparingLong(id -> probes.getQuorumMillis(id) + getStallPercent(id)));
+  }
+
+  /** A percent is 0.1 ms per wake-up, and a window needs about ten wake-ups of the leader. */
+  private int getStallPercent(VoterId id) {
+    return sessions.get(id.nodeId()).findHeartbeat(timeoutMillis).map(Heartbeat::stallPercent).orElse(0);
   }
 
   private boolean isTerminating(int candidateId) {

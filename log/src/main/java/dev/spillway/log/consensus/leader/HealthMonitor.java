@@ -2,9 +2,10 @@ package dev.spillway.log.consensus.leader;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.health.AdaptiveTimeout;
+import dev.spillway.log.consensus.health.HealthSample;
+import dev.spillway.log.consensus.health.NodeHealth;
 import dev.spillway.log.consensus.health.NodeSession;
 import dev.spillway.log.consensus.health.NodeSessions;
-import dev.spillway.log.consensus.health.SlownessDetector;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.NodePhase;
 import dev.spillway.log.consensus.raft.RaftReplica;
@@ -19,11 +20,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Decides on the leader which nodes are healthy, and so each one's {@link Member#rampStep}. A node
- * that is silent, slow or terminating loses its work at once. One that is healthy again gets it
- * back in steps. See journal/leadership.md.
+ * that is silent or terminating loses its work at once, and a slow one as much as its {@link
+ * NodeHealth} requires. One that has recovered gets it back in steps. Two thirds of the nodes keep
+ * all their work, slow or not. See journal/leadership.md.
  */
 final class HealthMonitor {
   private static final long STEP_SECONDS = 4;
@@ -34,28 +37,44 @@ final class HealthMonitor {
   /** A cold node handles this many events per second without delaying a window. */
   private static final long LOW_EVENT_RATE = 50_000;
 
-  private static final class Health {
-    final SlownessDetector slowness;
+  private static final class Tracker {
+    final NodeHealth health;
     long nextStepSecond;
     boolean wasSilent;
 
-    Health(SlownessDetector slowness) {
-      this.slowness = slowness;
+    Tracker(NodeHealth health) {
+      this.health = health;
     }
   }
 
+  /** The step that a member would get if the cluster could spare it. */
+  private record Preference(Member member, int step, int peakStallPercent) {
+    /** An exchange costs two moves, so only a node that stalls twice as much causes one. */
+    int getStallRank() {
+      return -peakStallPercent * (member.isWarm() ? 1 : 2);
+    }
+  }
+
+  /** Only stalls decide between equal steps, because a node without work has no other symptom. */
+  private static final Comparator<Preference> SPARING_ORDER =
+      Comparator.comparingInt(Preference::step)
+          .thenComparingInt(Preference::getStallRank)
+          .thenComparingInt(preference -> preference.member().rampStep());
+
+  private final Clock clock;
   private final LogConfig.Timing timing;
   private final NodeSessions sessions;
   private final RaftReplica replica;
   private final AdaptiveTimeout silenceTimeout;
-  private final Map<Integer, Health> healthByIncarnation = new HashMap<>();
+  private final Map<Integer, Tracker> trackersByIncarnation = new HashMap<>();
   private long second;
   private long eventCount;
   private boolean isLoadHigh = true;
 
-  /** A node that has no work at the start of the term must prove its health to this leader too. */
+  /** A node without all its work at the start of the term must prove its health to this leader too. */
   HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
     SequencerState state = replica.getState();
+    this.clock = clock;
     this.replica = replica;
     this.timing = timing;
     this.sessions = sessions;
@@ -66,7 +85,7 @@ final class HealthMonitor {
     second = getSecond(state.getTimeMillis());
     eventCount = state.getEventCount();
     for (Member member : state.getMembership().getLiveMembers()) {
-      healthByIncarnation.put(member.incarnation(), createHealth(!member.hasWork()));
+      trackersByIncarnation.put(member.incarnation(), createTracker(member, !member.isWarm()));
     }
   }
 
@@ -80,14 +99,19 @@ final class HealthMonitor {
         state.getNodes().getReports().stream()
             .anyMatch(report -> report.findOverloadReason().isPresent());
 
-    // If the cluster cannot spare every node that should have less work, the first ones are spared.
-    List<Member> members = new ArrayList<>(membership.getLiveMembers());
-    members.sort(
-        Comparator.comparing((Member member) -> !isSlow(member))
-            .thenComparingInt(Member::rampStep));
-    long workingCount = members.stream().filter(this::canWork).count();
+    List<Preference> preferences = new ArrayList<>();
+    for (Member member : membership.getLiveMembers()) {
+      preferences.add(
+          new Preference(
+              member,
+              chooseRampStep(member, isStepDue, isOverloaded),
+              getTracker(member).health.getPeakStallPercent()));
+    }
+    preferences.sort(SPARING_ORDER);
+    long workingCount = membership.getLiveMembers().stream().filter(this::canWork).count();
     List<SetRampStep> changes = new ArrayList<>();
-    for (Member member : members) {
+    for (Preference preference : preferences) {
+      Member member = preference.member();
       int step;
       if (isSilent(member)) {
         step = Member.SILENT_STEP;
@@ -96,7 +120,7 @@ final class HealthMonitor {
       } else if (replica.isRecovering() || !membership.canCarryLoad(workingCount - 1)) {
         step = Member.WARM_STEP;
       } else {
-        step = isSlow(member) && !isOverloaded ? 0 : chooseRampStep(member, isStepDue);
+        step = preference.step();
         workingCount -= step == Member.WARM_STEP ? 0 : 1;
       }
       if (step != member.rampStep()) {
@@ -108,28 +132,31 @@ final class HealthMonitor {
 
   private void measure(Membership membership, long elapsedMillis) {
     List<Member> members = membership.getLiveMembers();
-    if (healthByIncarnation.size() > members.size()) {
-      healthByIncarnation.keySet().removeIf(key -> membership.findByIncarnation(key).isEmpty());
+    if (trackersByIncarnation.size() > members.size()) {
+      trackersByIncarnation.keySet().removeIf(key -> membership.findByIncarnation(key).isEmpty());
     }
-    long roundTripLimitMillis =
-        SlownessDetector.computeLimit(members.stream().mapToLong(this::getRoundTripMillis));
-    long inputLimitMillis =
-        SlownessDetector.computeLimit(
-            members.stream().mapToLong(this::getInputDelayMillis).filter(millis -> millis > 0));
-    long stallLimitPercent =
-        SlownessDetector.computeLimit(members.stream().mapToLong(this::getStallPercent));
-    for (Member member : members) {
-      boolean isOutlier =
-          getRoundTripMillis(member) > roundTripLimitMillis
-              || getInputDelayMillis(member) > inputLimitMillis
-              || getStallPercent(member) > stallLimitPercent;
-      Health health = getHealth(member);
-      health.slowness.record(isOutlier, elapsedMillis);
-      if (health.wasSilent && !member.isSilent()) {
+    List<HealthSample> samples = members.stream().map(this::takeSample).toList();
+    HealthSample limits = HealthSample.computeLimits(samples);
+    for (int index = 0; index < members.size(); index++) {
+      Member member = members.get(index);
+      Tracker tracker = getTracker(member);
+      tracker.health.record(member.rampStep(), samples.get(index), limits, elapsedMillis);
+      if (tracker.wasSilent && !member.isSilent()) {
         silenceTimeout.recordStall();
       }
-      health.wasSilent = member.isSilent();
+      tracker.wasSilent = member.isSilent();
     }
+  }
+
+  private HealthSample takeSample(Member member) {
+    NodeSession session = sessions.get(member.nodeId());
+    Optional<Heartbeat> heartbeat = sessions.findHeartbeat(member);
+    return new HealthSample(
+        Math.max(
+            session.getRoundTripMillis() + replica.getProbes().getPeerLossMillis(member.nodeId()),
+            session.getIncarnationSilenceMillis() - timing.getHeartbeatMillis()),
+        heartbeat.map(Heartbeat::inputDelayMillis).orElse(0L),
+        heartbeat.map(Heartbeat::stallPercent).orElse(0));
   }
 
   /** Returns true once per second. */
@@ -147,19 +174,26 @@ final class HealthMonitor {
     return true;
   }
 
-  private int chooseRampStep(Member member, boolean isStepDue) {
-    Health health = getHealth(member);
+  private int chooseRampStep(Member member, boolean isStepDue, boolean isOverloaded) {
+    Tracker tracker = getTracker(member);
+    NodeHealth health = tracker.health;
     int step = Math.max(0, member.rampStep());
-    if (member.isWarm() || !isStepDue || isSlow(member) || !hasPhase(member, NodePhase.READY)) {
+    if (health.getMaxStep() < step && !isOverloaded) {
+      return health.getMaxStep();
+    }
+    if (member.isWarm()
+        || !isStepDue
+        || !(isOverloaded ? health.isHealthy() : health.hasRecovered())
+        || !hasPhase(member, NodePhase.READY)) {
       return step;
     }
     if (!isLoadHigh) {
       return Member.WARM_STEP;
     }
-    if (second < health.nextStepSecond) {
+    if (second < tracker.nextStepSecond) {
       return step;
     }
-    health.nextStepSecond = second + STEP_SECONDS;
+    tracker.nextStepSecond = second + STEP_SECONDS;
     return step + 1;
   }
 
@@ -172,10 +206,6 @@ final class HealthMonitor {
         >= (member.isSilent() ? timing.nodeTimeoutMillis() : silenceTimeout.getMillis());
   }
 
-  private boolean isSlow(Member member) {
-    return getHealth(member).slowness.isSlow();
-  }
-
   private boolean isTerminating(Member member) {
     return hasPhase(member, NodePhase.TERMINATING);
   }
@@ -184,27 +214,14 @@ final class HealthMonitor {
     return sessions.findHeartbeat(member).filter(last -> last.phase() == phase).isPresent();
   }
 
-  private long getRoundTripMillis(Member member) {
-    NodeSession session = sessions.get(member.nodeId());
-    return Math.max(
-        session.getRoundTripMillis() + replica.getProbes().getPeerLossMillis(member.nodeId()),
-        session.getIncarnationSilenceMillis() - timing.getHeartbeatMillis());
+  private Tracker getTracker(Member member) {
+    return trackersByIncarnation.computeIfAbsent(
+        member.incarnation(), _ -> createTracker(member, false));
   }
 
-  private long getInputDelayMillis(Member member) {
-    return sessions.findHeartbeat(member).map(Heartbeat::inputDelayMillis).orElse(0L);
-  }
-
-  private int getStallPercent(Member member) {
-    return sessions.findHeartbeat(member).map(Heartbeat::stallPercent).orElse(0);
-  }
-
-  private Health getHealth(Member member) {
-    return healthByIncarnation.computeIfAbsent(member.incarnation(), _ -> createHealth(false));
-  }
-
-  private Health createHealth(boolean isSlow) {
-    return new Health(new SlownessDetector(timing.nodeTimeoutMillis(), isSlow));
+  private Tracker createTracker(Member member, boolean isSlow) {
+    return new Tracker(
+        new NodeHealth(clock, timing.nodeTimeoutMillis(), member.rampStep(), isSlow));
   }
 
   private static long getSecond(long clusterTimeMillis) {

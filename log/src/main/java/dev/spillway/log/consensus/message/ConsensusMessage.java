@@ -63,7 +63,7 @@ public sealed interface ConsensusMessage {
    * @param entryCount the number of entries that the node has applied
    * @param needsResend whether the node has missed entries
    * @param inputDelayMillis the age of the node's oldest uncommitted input chunk, or 0
-   * @param stallPercent the share of the recent time in which the node's main loop did not run
+   * @param stallPercent the share of the recent time by which the node's timers were late
    * @param registration the node's request for an incarnation, with the addresses to answer to
    */
   record Heartbeat(

@@ -190,6 +190,7 @@ public final class NodeProcess {
         mainLoop,
         process.createScheduler(
             LOOP_DELAY.withStalls(diskDelay.stallProbability() / 10, diskDelay.maxStallNanos())),
+        process.createScheduler(LOOP_DELAY),
         process.createDiskScheduler(diskDelay),
         process.createDiskScheduler(diskDelay),
         process.createDiskScheduler(diskDelay),

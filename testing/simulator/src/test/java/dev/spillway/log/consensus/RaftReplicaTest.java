@@ -309,6 +309,7 @@ class RaftReplicaTest {
         loop,
         loop,
         loop,
+        loop,
         disk.mount(process, "raft"),
         disk.mount(process, "chunks"),
         new PrometheusRegistry());

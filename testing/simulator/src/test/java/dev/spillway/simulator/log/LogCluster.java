@@ -153,6 +153,7 @@ final class LogCluster {
                 random.split(),
                 process.createScheduler(fast),
                 consensusLoops.get(nodeId),
+                process.createScheduler(fast),
                 process.createScheduler(slow),
                 process.createScheduler(slow),
                 process.createScheduler(slow),

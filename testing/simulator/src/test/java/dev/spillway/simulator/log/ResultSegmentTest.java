@@ -297,6 +297,7 @@ class ResultSegmentTest {
                 process.createScheduler(delay),
                 process.createScheduler(delay),
                 process.createScheduler(delay),
+                process.createScheduler(delay),
                 disk.mount(process, "raft"),
                 disk.mount(process, "chunks"),
                 new PrometheusRegistry()));

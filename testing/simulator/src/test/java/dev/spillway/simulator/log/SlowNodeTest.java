@@ -165,7 +165,7 @@ class SlowNodeTest {
   }
 
   @Test
-  void nodeWhoseInputIsSlowLosesItsWork() {
+  void nodeWhoseInputIsSlowLosesItsWorkStepByStep() {
     ProposingCluster run = new ProposingCluster(3, 1, false);
     run.cluster.logs.keySet().forEach(nodeId -> run.appendRepeatedly(nodeId, 1));
     run.cluster.runForMillis(1_000);
@@ -173,6 +173,8 @@ class SlowNodeTest {
     run.cluster.network.setChannelDelayNanos(run.victimId, PeerChannel.CHUNKS, 2 * DELAY_NANOS);
 
     assertThat(run.measureMillisUntil(() -> !run.hasVictimAllWork())).isLessThan(500);
+    assertThat(run.getVictim().rampStep()).isEqualTo(Member.ALL_PARTITIONS_STEP);
+    assertThat(run.measureMillisUntil(() -> !run.getVictim().hasWork())).isBetween(4_000L, 4_500L);
   }
 
   @Test

@@ -100,6 +100,7 @@ class RaftFileStoreTest {
             loop,
             loop,
             loop,
+            loop,
             disk,
             disk,
             new PrometheusRegistry());
