@@ -170,10 +170,17 @@ final class FakeCluster implements AutoCloseable {
   }
 
   void setLive(int nodeId, boolean isLive) {
+    setMember(nodeId, isLive, Member.WARM_STEP);
+  }
+
+  void setRampStep(int nodeId, int rampStep) {
+    setMember(nodeId, true, rampStep);
+  }
+
+  private void setMember(int nodeId, boolean isLive, int rampStep) {
     var address = new Address("127.0.0.1", getPort(nodeId));
     var addresses = new NodeAddresses(address, address, address);
-    members.put(
-        nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0, Member.WARM_STEP));
+    members.put(nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0, rampStep));
     membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
     clusterListeners.forEach(Runnable::run);
   }

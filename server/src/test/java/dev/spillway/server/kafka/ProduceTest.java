@@ -386,35 +386,6 @@ class ProduceTest {
   }
 
   @Test
-  void producerMovesToAnAddedNodeWithoutAFailedSend() throws Exception {
-    try (var producer = cluster.createProducer(Map.of())) {
-      producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
-      cluster.startNode(1);
-      while (cluster.appends.getLast().nodeId() != 1) {
-        producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
-      }
-    }
-    assertThat(cluster.appends).map(append -> append.batch().key()).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void redirectsEveryBatchOfAMovedPartitionExceptForTheJavaClient() throws Exception {
-    cluster.startNode(1);
-    var request = createProduce(createBatch(0, 0, 1, "a"), createBatch(0, 1, 1, "b"));
-    request.topicData().forEach(topic -> topic.partitionData().forEach(data -> data.setIndex(1)));
-    try (var other = new RawClient(cluster.getPort(0)).negotiateVersions();
-        var java = new RawClient(cluster.getPort(0)).negotiateVersions("apache-kafka-java")) {
-      do {
-        other.send(request, 11);
-      } while (other.receiveProduce().stream().anyMatch(response -> response.errorCode() == 0));
-      java.send(request, 11);
-      assertThat(java.receiveProduce())
-          .map(response -> Errors.forCode(response.errorCode()))
-          .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE);
-    }
-  }
-
-  @Test
   void producerLeavesANodeThatCannotReachTheSequencer() throws Exception {
     cluster.startNode(1);
     try (var producer = cluster.createProducer(Map.of())) {

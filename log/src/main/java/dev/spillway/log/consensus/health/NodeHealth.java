@@ -74,7 +74,8 @@ public final class NodeHealth {
 
     long limit = isRoundTripLong ? 0 : Member.WARM_STEP;
     if (isStalling && stallExcess > 0) {
-      limit = Math.min(limit, Member.ALL_PARTITIONS_STEP - 1 - stallExcess / STALL_PERCENT_PER_STEP);
+      limit =
+          Math.min(limit, Member.ALL_PARTITIONS_STEP - 1 - stallExcess / STALL_PERCENT_PER_STEP);
     }
     if (isInputLate && millisSinceFall >= INPUT_STEP_MILLIS) {
       limit = Math.min(limit, step - 1);

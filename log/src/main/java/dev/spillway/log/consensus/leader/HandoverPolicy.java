@@ -57,7 +57,8 @@ final class HandoverPolicy {
             .toList();
     long limitMillis =
         SlownessDetector.computeLimitMillis(others.stream().mapToLong(probes::getQuorumMillis));
-    boolean isCommitSlow = slowness.record(probes.getOwnQuorumMillis() > limitMillis, elapsedMillis);
+    boolean isCommitSlow =
+        slowness.record(probes.getOwnQuorumMillis() > limitMillis, elapsedMillis);
     remainingTenureMillis -= elapsedMillis;
 
     // A node that the leader does not reach cannot serve.
@@ -72,7 +73,11 @@ final class HandoverPolicy {
     Membership membership = replica.getState().getMembership();
     boolean isSuccessorHealthy = successors.stream().anyMatch(id -> isWarm(membership, id));
     // The leader's own duties can cost it the first step, and would cost its successor the same.
-    boolean hasLostWork = membership.findByNodeId(nodeId).filter(own -> !own.isLive() || own.rampStep() < Member.ALL_PARTITIONS_STEP).isPresent();
+    boolean hasLostWork =
+        membership
+            .findByNodeId(nodeId)
+            .filter(own -> !own.isLive() || own.rampStep() < Member.ALL_PARTITIONS_STEP)
+            .isPresent();
     boolean isDue =
         isTerminating(nodeId)
             || (remainingTenureMillis <= 0
@@ -90,7 +95,11 @@ final class HandoverPolicy {
 
   /** A percent is 0.1 ms per wake-up, and a window needs about ten wake-ups of the leader. */
   private int getStallPercent(VoterId id) {
-    return sessions.get(id.nodeId()).findHeartbeat(timeoutMillis).map(Heartbeat::stallPercent).orElse(0);
+    return sessions
+        .get(id.nodeId())
+        .findHeartbeat(timeoutMillis)
+        .map(Heartbeat::stallPercent)
+        .orElse(0);
   }
 
   private boolean isTerminating(int candidateId) {

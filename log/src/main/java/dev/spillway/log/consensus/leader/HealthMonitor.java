@@ -71,7 +71,9 @@ final class HealthMonitor {
   private long eventCount;
   private boolean isLoadHigh = true;
 
-  /** A node without all its work at the start of the term must prove its health to this leader too. */
+  /**
+   * A node without all its work at the start of the term must prove its health to this leader too.
+   */
   HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
     SequencerState state = replica.getState();
     this.clock = clock;

@@ -5,6 +5,7 @@ import dev.spillway.log.state.Membership;
 import dev.spillway.server.api.ClusterView;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
@@ -15,8 +16,33 @@ import org.jspecify.annotations.Nullable;
  * clients.
  *
  * @param epochSinceNanos the {@link System#nanoTime} at which this membership was first seen
+ * @param lastSilenceNanos that time for the latest membership in which the leader of a partition
+ *     had become silent
  */
-public record ClusterMetadata(ClusterView view, Map<String, Topic> topics, long epochSinceNanos) {
+public record ClusterMetadata(
+    ClusterView view,
+    Map<String, Topic> topics,
+    long epochSinceNanos,
+    OptionalLong lastSilenceNanos) {
+  ClusterMetadata(ClusterView view, long nowNanos) {
+    this(view, Topic.indexByName(view), nowNanos, OptionalLong.empty());
+  }
+
+  /** Returns the metadata of {@code nextView}, which this node first sees at {@code nowNanos}. */
+  ClusterMetadata withView(ClusterView nextView, long nowNanos) {
+    Membership next = nextView.membership();
+    boolean hasNewSilence =
+        view.membership().getLiveMembers().stream()
+            .filter(Member::hasWork)
+            .flatMap(member -> next.findByNodeId(member.nodeId()).stream())
+            .anyMatch(Member::isSilent);
+    return new ClusterMetadata(
+        nextView,
+        Topic.indexByName(nextView),
+        next.getEpoch() == view.membership().getEpoch() ? epochSinceNanos : nowNanos,
+        hasNewSilence ? OptionalLong.of(nowNanos) : lastSilenceNanos);
+  }
+
   public @Nullable Topic findTopic(String name) {
     return topics.get(name);
   }

@@ -11,17 +11,14 @@ public final class MetadataCache {
 
   public MetadataCache(NodeService node) {
     this.node = node;
-    ClusterView view = node.getCluster();
-    this.cached = new ClusterMetadata(view, Topic.indexByName(view), System.nanoTime());
+    this.cached = new ClusterMetadata(node.getCluster(), System.nanoTime());
   }
 
   public ClusterMetadata getMetadata() {
     ClusterView view = node.getCluster();
     ClusterMetadata metadata = cached;
     if (!Objects.equals(metadata.view(), view)) {
-      boolean sameEpoch = metadata.view().membership().getEpoch() == view.membership().getEpoch();
-      long epochSinceNanos = sameEpoch ? metadata.epochSinceNanos() : System.nanoTime();
-      metadata = new ClusterMetadata(view, Topic.indexByName(view), epochSinceNanos);
+      metadata = metadata.withView(view, System.nanoTime());
       cached = metadata;
     }
     return metadata;

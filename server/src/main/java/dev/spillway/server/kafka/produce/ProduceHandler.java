@@ -141,21 +141,22 @@ public final class ProduceHandler {
       List<ValidBatch> batches,
       ClusterMetadata metadata,
       Request request) {
-    ClientSession session = request.getSession();
+    long nowNanos = System.nanoTime();
     for (ValidBatch valid : batches) {
-      int partition = valid.entry().response().index();
+      Entry entry = valid.entry();
       if (!request.isResponseExpected()) {
         operation.awaitOutcome(
-            valid.entry(),
+            entry,
             UnacknowledgedAppender.appendBatch(
                 request, metrics, () -> appendBatch(valid, request)));
-      } else if (RedirectPolicy.tryRedirect(session, metadata, partition)) {
-        operation.redirectPartition(
-            valid.entry().response(),
-            metadata.getTableLeader(partition),
-            metadata.getLeaderEpoch());
-      } else {
-        operation.awaitOutcome(valid.entry(), appendBatch(valid, request));
+        continue;
+      }
+      switch (RedirectPolicy.chooseRedirect(
+          request.getSession(), metadata, valid.parts().getFirst(), nowNanos)) {
+        case NONE -> operation.awaitOutcome(entry, appendBatch(valid, request));
+        case INSTEAD_OF_APPEND -> operation.redirectBatch(entry, metadata);
+        case AFTER_APPEND ->
+            operation.redirectAfterOutcome(entry, appendBatch(valid, request), metadata);
       }
     }
     operation.finishSubmission();

@@ -2,11 +2,13 @@ package dev.spillway.server.kafka.produce;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Member;
+import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -47,25 +49,46 @@ final class ProduceOperation {
   }
 
   void awaitOutcome(Entry entry, CompletableFuture<AppendResult> outcome) {
+    awaitOutcome(outcome, result -> reportOutcome(entry, result));
+  }
+
+  /** Redirects the batch once it is stored or refused. Any other outcome is reported. */
+  void redirectAfterOutcome(
+      Entry entry, CompletableFuture<AppendResult> outcome, ClusterMetadata metadata) {
+    awaitOutcome(
+        outcome,
+        result -> {
+          if (result.isAcknowledged() || toError(result.status()) == Errors.NOT_ENOUGH_REPLICAS) {
+            redirectBatch(entry, metadata);
+          } else {
+            reportOutcome(entry, result);
+          }
+        });
+  }
+
+  private void awaitOutcome(
+      CompletableFuture<AppendResult> outcome, Consumer<AppendResult> handler) {
     pendingCount.incrementAndGet();
     var _ =
         outcome.thenAccept(
             result -> {
-              entry.response.setBaseOffset(result.baseOffset());
-              entry.response.setLogAppendTimeMs(result.arrivalMillis());
-              Errors error = toError(result.status());
-              if (result.status() == AppendResult.Status.SEQUENCE_GAP) {
-                metrics.countSequenceGap();
-                setError(entry.response, error, result.message());
-              } else if (result.status() == AppendResult.Status.PAST_SEQUENCE
-                  && !tryAllowRetry(entry)) {
-                setOutcome(
-                    entry, PERHAPS_STORED, "the batch is perhaps stored: " + result.message());
-              } else {
-                setOutcome(entry, error, result.message());
-              }
+              handler.accept(result);
               completeOne();
             });
+  }
+
+  private void reportOutcome(Entry entry, AppendResult result) {
+    entry.response.setBaseOffset(result.baseOffset());
+    entry.response.setLogAppendTimeMs(result.arrivalMillis());
+    Errors error = toError(result.status());
+    if (result.status() == AppendResult.Status.SEQUENCE_GAP) {
+      metrics.countSequenceGap();
+      setError(entry.response, error, result.message());
+    } else if (result.status() == AppendResult.Status.PAST_SEQUENCE && !tryAllowRetry(entry)) {
+      setOutcome(entry, PERHAPS_STORED, "the batch is perhaps stored: " + result.message());
+    } else {
+      setOutcome(entry, error, result.message());
+    }
   }
 
   /** Sets an outcome that the entry's own batch has caused. */
@@ -100,13 +123,21 @@ final class ProduceOperation {
     }
   }
 
-  void redirectPartition(PartitionProduceResponse partition, Member leader, int leaderEpoch) {
+  /** Synchronized, because the event loop and the log can both add to the node endpoints. */
+  synchronized void redirectBatch(Entry entry, ClusterMetadata metadata) {
+    PartitionProduceResponse partition = entry.response;
+    Member leader = metadata.getTableLeader(partition.index());
     setOutcome(
-        partition, Errors.NOT_LEADER_OR_FOLLOWER, "the leader is now node " + leader.nodeId());
+        partition,
+        Errors.NOT_LEADER_OR_FOLLOWER,
+        "partitions have moved; the leader is node " + leader.nodeId());
     if (request.getVersion() < FIRST_VERSION_WITH_LEADER_HINTS) {
       return;
     }
-    partition.currentLeader().setLeaderId(leader.nodeId()).setLeaderEpoch(leaderEpoch);
+    partition
+        .currentLeader()
+        .setLeaderId(leader.nodeId())
+        .setLeaderEpoch(metadata.getLeaderEpoch());
     if (response.nodeEndpoints().find(leader.nodeId()) == null) {
       Address address = leader.addresses().kafka();
       response

@@ -1,6 +1,8 @@
 package dev.spillway.server.kafka.produce;
 
+import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.ProducerKey;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.ClientSession;
 import io.netty.util.Attribute;
@@ -8,13 +10,31 @@ import io.netty.util.AttributeKey;
 import java.time.Duration;
 
 /**
- * Decides which batches are redirected to their partition's leader. Any node can store any batch,
- * but clients refresh their metadata only every five minutes, or after an error. See
+ * Decides which batches are answered with {@code NOT_LEADER_OR_FOLLOWER}. Any node can store any
+ * batch, but clients refresh their metadata only every five minutes, or after an error.
+ *
+ * <p>librdkafka and franz-go send nothing to a new leader while the old one has batches of the
+ * partition, so all those are redirected unstored. The Java client does not wait, and a missing
+ * batch would hold up its successors on both nodes. So all its batches are stored, and only one
+ * gets the error, which refreshes all its metadata. Its retry is a duplicate. See
  * journal/partition-moves.md.
  */
 final class RedirectPolicy {
+  /** Whether and when a batch is redirected. */
+  enum Redirect {
+    NONE,
+    INSTEAD_OF_APPEND,
+    AFTER_APPEND
+  }
+
   /** Every node has seen a membership change by then, so that redirects cannot form a cycle. */
   private static final Duration REDIRECT_DELAY = Duration.ofMillis(250);
+
+  /**
+   * A silent node cannot redirect, so for this long the others do. Otherwise each producer would
+   * learn of it from a request timeout. A busy producer sends several batches in this time.
+   */
+  private static final Duration SILENCE_NOTICE_TIME = Duration.ofMillis(100);
 
   private static final Duration JAVA_REDIRECT_INTERVAL = Duration.ofSeconds(1);
 
@@ -23,32 +43,44 @@ final class RedirectPolicy {
 
   private RedirectPolicy() {}
 
-  /** Returns whether to redirect a batch of {@code partition}, and if so records the redirect. */
-  static boolean tryRedirect(ClientSession session, ClusterMetadata metadata, int partition) {
+  /** Decides about {@code batch}, and records a redirect in {@code session}. */
+  static Redirect chooseRedirect(
+      ClientSession session, ClusterMetadata metadata, ProducerBatch batch, long nowNanos) {
     // kafkajs would repartition its retry.
-    if (!session.isModernClient()
-        || !metadata.isServing()
-        || metadata.isLocal(metadata.getTableLeader(partition))) {
-      return false;
+    if (!session.isModernClient() || !metadata.isServing()) {
+      return Redirect.NONE;
     }
-    long nowNanos = System.nanoTime();
-    // A node without work is slow or leaving, and no other node redirects to it.
-    boolean hasWork =
-        metadata
-            .view()
-            .membership()
-            .findByNodeId(metadata.view().nodeId())
-            .filter(Member::hasWork)
-            .isPresent();
-    if (hasWork && nowNanos - metadata.epochSinceNanos() <= REDIRECT_DELAY.toNanos()) {
-      return false;
-    }
-    // Only the Java client is known to accept an acknowledgement that follows a redirected batch.
+    boolean hasMoved = hasMoved(metadata, batch.partition(), nowNanos);
     if (!session.isJavaClient()) {
-      return true;
+      return hasMoved ? Redirect.INSTEAD_OF_APPEND : Redirect.NONE;
     }
-    // One error refreshes all its metadata. It resends a partition's batches one at a time, and the
-    // response to one could queue behind a newer batch that is held until the next one is resent.
+    // The retry of any other batch could be stored twice, or be answered without its offset.
+    boolean isRetryDuplicate = batch.key().kind() == ProducerKey.Kind.KAFKA;
+    boolean isNeeded = hasMoved || (isRetryDuplicate && isSilenceRecent(metadata, nowNanos));
+    if (!isNeeded || !tryRecordRedirect(session, nowNanos)) {
+      return Redirect.NONE;
+    }
+    return isRetryDuplicate ? Redirect.AFTER_APPEND : Redirect.INSTEAD_OF_APPEND;
+  }
+
+  private static boolean hasMoved(ClusterMetadata metadata, int partition, long nowNanos) {
+    // A node without work is slow or leaving, and no other node redirects to it.
+    return !metadata.isLocal(metadata.getTableLeader(partition))
+        && (nowNanos - metadata.epochSinceNanos() > REDIRECT_DELAY.toNanos()
+            || metadata
+                .view()
+                .membership()
+                .findByNodeId(metadata.view().nodeId())
+                .filter(Member::hasWork)
+                .isEmpty());
+  }
+
+  private static boolean isSilenceRecent(ClusterMetadata metadata, long nowNanos) {
+    return metadata.lastSilenceNanos().isPresent()
+        && nowNanos - metadata.lastSilenceNanos().getAsLong() <= SILENCE_NOTICE_TIME.toNanos();
+  }
+
+  private static boolean tryRecordRedirect(ClientSession session, long nowNanos) {
     Attribute<Long> lastNanos = session.getAttribute(LAST_REDIRECT_NANOS);
     if (lastNanos.get() != null && nowNanos - lastNanos.get() < JAVA_REDIRECT_INTERVAL.toNanos()) {
       return false;

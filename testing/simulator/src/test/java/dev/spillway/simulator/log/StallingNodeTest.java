@@ -109,7 +109,8 @@ class StallingNodeTest {
     var process = run.cluster.processes.get(nodeId);
     double meanNanos = 2e6 + 11e6 * share;
     long stallNanos = Math.round(meanNanos * run.cluster.random.nextExponential());
-    long runNanos = Math.round(meanNanos * (1 - share) / share * run.cluster.random.nextExponential());
+    long runNanos =
+        Math.round(meanNanos * (1 - share) / share * run.cluster.random.nextExponential());
     process.pause();
     run.cluster.time.schedule(stallNanos, process::resume);
     run.cluster.time.schedule(stallNanos + runNanos + 1, () -> stallRepeatedly(run, nodeId, share));
