@@ -359,6 +359,24 @@ paths:
                 type: object
                 properties: {view: {type: string}, partition: {type: integer}, offset: {type: integer, format: int64}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}/skip-windows:
+    post:
+      operationId: skipWindows
+      summary: Give up the windows of a table whose input is lost
+      description: Skips the table's damaged_windows of /v1/status. It needs If-Match, and gets status 409 if there are none.
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/ifMatch"
+      responses:
+        "200":
+          description: These windows will be published without rows.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: {windows: {$ref: "#/components/schemas/DamagedWindows"}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/nodes/{id}/drain:
     post:
       operationId: drainNode
@@ -620,6 +638,7 @@ components:
         window_start: {$ref: "#/components/schemas/Time"}
         window_end: {$ref: "#/components/schemas/Time"}
         acknowledged_count: {$ref: "#/components/schemas/Count"}
+        skipped: {const: true, description: "Present if an operator gave the window up for lost data. It then has no rows."}
         dead_letter_count: {$ref: "#/components/schemas/Count"}
         row_count: {$ref: "#/components/schemas/Count"}
         rows: {type: array, items: {type: object}}
@@ -727,7 +746,7 @@ components:
             properties:
               name: {type: string}
               delay_ms: {$ref: "#/components/schemas/Count"}
-              refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, null]}
+              refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         waiting_views:
@@ -742,6 +761,15 @@ components:
               partition: {type: [integer, "null"], description: "Of the record at which they fail, once it is known."}
               offset: {type: [integer, "null"], format: int64}
               message: {type: string, description: The cause and the remedies.}
+        placement:
+          type: object
+          description: Where copies and voters fall short. Only replicas on running nodes count.
+          properties:
+            under_replicated_chunk_count: {$ref: "#/components/schemas/Count"}
+            single_zone_chunk_count: {$ref: "#/components/schemas/Count"}
+            misplaced_chunk_count: {$ref: "#/components/schemas/Count"}
+            warnings: {type: array, items: {type: string}}
+        damaged_windows: {$ref: "#/components/schemas/DamagedWindows"}
         unavailable_data:
           type: [object, "null"]
           description: The stored chunks without a copy on a live node.
@@ -749,6 +777,17 @@ components:
             chunk_count: {$ref: "#/components/schemas/Count"}
             node_ids: {type: array, items: {type: integer}, description: Their replicas that are down.}
             message: {type: string, description: Names the affected views and tables.}
+    DamagedWindows:
+      type: array
+      description: Unpublished windows that need data without a copy on a running node.
+      items:
+        type: object
+        properties:
+          table: {type: [string, "null"]}
+          output: {type: string, description: "A view's name, or the table's dead letters."}
+          window_start: {type: string, format: date-time}
+          window_end: {type: string, format: date-time}
+          record_count: {$ref: "#/components/schemas/Count"}
     TableProducers:
       type: object
       required: [table, kafka_state_count, http_producer_count, idempotency_key_count, refusal_reason,
@@ -777,6 +816,7 @@ components:
         id: {type: integer}
         state: {type: string, enum: [live, draining, down]}
         since: {$ref: "#/components/schemas/Time"}
+        zone: {type: [string, "null"]}
         voter: {type: boolean}
         http_address: {type: string}
         kafka_address: {type: string}

@@ -5,6 +5,7 @@ import dev.spillway.log.StageMetrics.Stage;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.replication.ChunkReplicator;
+import dev.spillway.log.replication.StorageFailure;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.log.state.BatchDescriptor;
@@ -54,8 +55,7 @@ final class InputAppender {
   private static final String STALE_REPLICA_REASON =
       "a node that stored the batch restarted or left before the commit";
 
-  private static final String DISKS_FULL_REASON = "the nodes' disks are full";
-  private static final long DISKS_FULL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long UNSTORABLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final class PendingChunk {
     final List<Arrival> arrivals = new ArrayList<>();
@@ -216,7 +216,7 @@ final class InputAppender {
     ProposalQueue.Slot slot = link.getQueue(ProposalKind.INPUT).reserve();
     PendingChunk chunk = new PendingChunk(slot, lastSealNanos);
     stages.record(Stage.CHUNK_LINGER, lastSealNanos - arrivals.element().nanos());
-    boolean hasDiskSpace = replicator.hasDiskSpace();
+    Optional<StorageFailure> failure = replicator.findStorageFailure();
     Set<Integer> tableIds = new HashSet<>();
     List<ByteBuffer> parts = new ArrayList<>();
     while (!arrivals.isEmpty()
@@ -224,7 +224,7 @@ final class InputAppender {
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
-      Refusal refusal = findRefusal(batch.tableId(), hasDiskSpace).orElse(null);
+      Refusal refusal = findRefusal(batch.tableId(), failure).orElse(null);
       Decision decision = refusal == null ? admission.admitBatch(slot.id, batch) : refuse(refusal);
       if (decision instanceof Decision.Rejected(AppendResult outcome)) {
         chunk.rejectionByIndex.put(chunk.batches.size(), outcome);
@@ -264,7 +264,7 @@ final class InputAppender {
   }
 
   /** Returns the refusal for a limit of the log itself. */
-  private Optional<Refusal> findRefusal(int tableId, boolean hasDiskSpace) {
+  private Optional<Refusal> findRefusal(int tableId, Optional<StorageFailure> failure) {
     if (pendingBytes >= MAX_STORED_BYTES) {
       return Optional.of(
           Refusal.forOneNode(
@@ -272,9 +272,12 @@ final class InputAppender {
               Cause.REPLICATION,
               (MAX_STORED_BYTES >> 20) + " MiB of input are waiting for replication"));
     }
-    return hasDiskSpace
-        ? indexRefusalReason.map(reason -> Refusal.forOneNode(tableId, Cause.MEMORY, reason))
-        : Optional.of(Refusal.forOneNode(tableId, Cause.DISK, DISKS_FULL_REASON));
+    return failure
+        .map(cause -> cause.toRefusal(tableId))
+        .or(
+            () ->
+                indexRefusalReason.map(
+                    reason -> Refusal.forOneNode(tableId, Cause.MEMORY, reason)));
   }
 
   private Decision refuse(Refusal refusal) {
@@ -283,17 +286,18 @@ final class InputAppender {
   }
 
   /**
-   * Refuses the chunks that were admitted just before the disks filled. Chunks are sequenced in
-   * order, so they would otherwise keep every later producer from its refusal.
+   * Refuses the chunks that were admitted just before a {@link StorageFailure}. Chunks are
+   * sequenced in order, so they would otherwise keep every later producer from its refusal.
    */
   void refuseUnstorableChunks() {
-    if (replicator.hasDiskSpace()) {
+    StorageFailure failure = replicator.findStorageFailure().orElse(null);
+    if (failure == null) {
       return;
     }
-    long sealedBeforeNanos = environment.clock().getMonotonicNanos() - DISKS_FULL_TIMEOUT_NANOS;
+    long sealedBeforeNanos = environment.clock().getMonotonicNanos() - UNSTORABLE_TIMEOUT_NANOS;
     for (PendingChunk chunk : pendingChunks.values()) {
       if (chunk.sealNanos - sealedBeforeNanos < 0 && replicator.cancel(chunk.slot.id)) {
-        chunk.refusalReason = DISKS_FULL_REASON;
+        chunk.refusalReason = failure.getReason();
         chunk.batches.replaceAll(BatchDescriptor::toRefused);
         proposeRefusal(chunk);
       }

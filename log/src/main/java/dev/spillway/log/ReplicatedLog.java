@@ -197,7 +197,7 @@ public final class ReplicatedLog {
         ? startUpUnreadyReason
         : Optional.of(
             "the node is not in contact with the sequencer"
-                + consensus.getConflict().map(conflict -> ": " + conflict).orElse(""));
+                + consensus.findLeaderlessReason().map(reason -> ": " + reason).orElse(""));
   }
 
   /** Returns the leader's node id, or -1. */
@@ -400,7 +400,7 @@ public final class ReplicatedLog {
   }
 
   public Optional<UnavailableData> findUnavailableData() {
-    return UnavailableData.find(getState(), getNodeId(), repair.getMissingChunkIds());
+    return UnavailableData.find(getState(), getNodeId(), repair.streamMissingChunkIds());
   }
 
   private void applyFeed(ByteBuffer message) {

@@ -7,5 +7,5 @@ import picocli.CommandLine.Command;
     name = "skip",
     header = "Give up input that a view waits for.",
     mixinStandardHelpOptions = true,
-    subcommands = SkipRecordCommand.class)
+    subcommands = {SkipRecordCommand.class, SkipWindowsCommand.class})
 public final class SkipCommand {}

@@ -29,13 +29,27 @@ public final class StatusCommand extends ClientCommand {
             status.path("worker_count"),
             leader.isNull() ? "unknown" : "node " + leader);
     printTable(
-        List.of("NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA"),
+        List.of("NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA", "ZONE"),
         status.path("nodes"),
         selectFields(
-            "id", "state", "voter", "worker_count", "backlog_ms", "http_address", "kafka_address"));
+            "id",
+            "state",
+            "voter",
+            "worker_count",
+            "backlog_ms",
+            "http_address",
+            "kafka_address",
+            "zone"));
+    status
+        .at("/placement/warnings")
+        .forEach(warning -> getOutput().println("placement: " + warning.asText()));
     if (status.hasNonNull("unavailable_data")) {
       getOutput().println("unavailable: " + status.at("/unavailable_data/message").asText());
     }
+    status
+        .path("damaged_windows")
+        .forEach(
+            window -> getOutput().println("damaged: " + SkipWindowsCommand.formatWindow(window)));
     JsonNode catalog = client.getJson("/v1/catalog");
     printTable(
         List.of("TABLE", "DELIVERY"), catalog.path("tables"), selectFields("name", "delivery"));
@@ -67,7 +81,7 @@ public final class StatusCommand extends ClientCommand {
   }
 
   private static Function<JsonNode, List<String>> selectFields(String... fields) {
-    return item -> List.of(fields).stream().map(field -> item.path(field).asText()).toList();
+    return item -> List.of(fields).stream().map(field -> item.path(field).asText("-")).toList();
   }
 
   private void printTable(

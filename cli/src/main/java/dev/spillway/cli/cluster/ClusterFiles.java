@@ -25,7 +25,15 @@ final class ClusterFiles {
   /** Present if the cluster has users. The supervisor reads the status and drains nodes with it. */
   static final String SUPERVISOR_TOKEN_KEY = "user.cluster-supervisor.token";
 
+  private static final String ZONE_COUNT_FILE_NAME = "zone-count";
+
   private ClusterFiles() {}
+
+  /** Returns the number of zones with which the cluster in {@code root} last started, or 0. */
+  static int readZoneCount(Path root) throws IOException {
+    Path file = root.resolve(ZONE_COUNT_FILE_NAME);
+    return Files.exists(file) ? Integer.parseInt(Files.readString(file).strip()) : 0;
+  }
 
   /** Returns the internal ports of the cluster in {@code root}, or none if it holds no cluster. */
   static List<Integer> readSeedPorts(Path root) {
@@ -87,6 +95,9 @@ final class ClusterFiles {
     if (!UserTable.getUserNames(configuration).isEmpty()) {
       properties.setProperty(SUPERVISOR_TOKEN_KEY, ClusterSecret.generateText());
       properties.setProperty("user.cluster-supervisor.rights", "read,admin");
+    }
+    if (layout.zoneCount() != readZoneCount(layout.root())) {
+      replaceFile(layout.root().resolve(ZONE_COUNT_FILE_NAME), layout.zoneCount() + "\n");
     }
     StringWriter text = new StringWriter();
     properties.store(text, "Written by each run of spillway cluster start. Changes are lost.");

@@ -17,12 +17,14 @@ import java.util.stream.IntStream;
  *
  * @param seedCount the nodes with which the cluster was created
  * @param nodeCount the nodes that always run; those with higher ids belong to the provisioner
+ * @param zoneCount the zones that the nodes are assigned to in turn, or 0
  */
 record ClusterLayout(
     Path root,
     int seedCount,
     int nodeCount,
     int maxNodeCount,
+    int zoneCount,
     PortPlan ports,
     CpuList nodeCpus,
     CpuList workerCpus) {
@@ -51,6 +53,7 @@ record ClusterLayout(
           Settings.NODE_ID,
           Settings.DATA_DIRECTORY,
           Settings.NODE_ADDRESS,
+          Settings.NODE_ZONE,
           Settings.BIND_HOST,
           Settings.KAFKA_ADVERTISED_ADDRESS,
           Settings.HTTP_ADVERTISED_ADDRESS);
@@ -81,13 +84,18 @@ record ClusterLayout(
 
   /** Returns the settings in which one node differs from the others. */
   Map<String, String> getNodeSettings(int nodeId) {
-    return new TreeMap<>(
-        Map.of(
-            Settings.NODE_ID.key(), Integer.toString(nodeId),
-            Settings.DATA_DIRECTORY.key(), getNodeDirectory(nodeId).toString(),
-            Settings.NODE_ADDRESS.key(), HOST + ":" + (ports.internalPort() + nodeId),
-            Settings.KAFKA_PORT.key(), Integer.toString(ports.kafkaPort() + nodeId),
-            Settings.HTTP_PORT.key(), Integer.toString(ports.httpPort() + nodeId)));
+    Map<String, String> settings =
+        new TreeMap<>(
+            Map.of(
+                Settings.NODE_ID.key(), Integer.toString(nodeId),
+                Settings.DATA_DIRECTORY.key(), getNodeDirectory(nodeId).toString(),
+                Settings.NODE_ADDRESS.key(), HOST + ":" + (ports.internalPort() + nodeId),
+                Settings.KAFKA_PORT.key(), Integer.toString(ports.kafkaPort() + nodeId),
+                Settings.HTTP_PORT.key(), Integer.toString(ports.httpPort() + nodeId)));
+    if (zoneCount > 0) {
+      settings.put(Settings.NODE_ZONE.key(), "zone-" + nodeId % zoneCount);
+    }
+    return settings;
   }
 
   /** Unpinned nodes leave half of the machine to workers and clients. */

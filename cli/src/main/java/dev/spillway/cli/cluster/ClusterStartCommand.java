@@ -41,6 +41,12 @@ public final class ClusterStartCommand implements Callable<Integer> {
   private @Nullable Integer nodeCount;
 
   @Option(
+      names = "--zones",
+      paramLabel = "N",
+      description = "Puts node i into zone-(i mod N). Default: as in the last start, or no zones.")
+  private @Nullable Integer zoneCount;
+
+  @Option(
       names = "--data-dir",
       paramLabel = "DIR",
       description = "Where the cluster keeps its data. Default: data.")
@@ -137,7 +143,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
     Runtime.getRuntime().halt(ExitCode.OK);
   }
 
-  private ClusterLayout createLayout(Path root, Configuration configuration) {
+  private ClusterLayout createLayout(Path root, Configuration configuration) throws IOException {
     ClusterLayout.checkNoManagedSetting(configuration);
     List<Integer> previousPorts = ClusterFiles.readSeedPorts(root);
     int count =
@@ -154,6 +160,10 @@ public final class ClusterStartCommand implements Callable<Integer> {
     if (maxNodeCount != null) {
       checkRange(configuration, "--max-nodes", maxCount, count, "");
     }
+    if (zoneCount != null && (zoneCount < 1 || zoneCount > count)) {
+      configuration.addProblem(
+          "--zones is %d, expected 1 to the %d of --nodes".formatted(zoneCount, count));
+    }
     CpuList nodeCpuList = CpuList.parseOption(configuration, "--node-cpus", nodeCpus);
     CpuList workerCpuList = CpuList.parseOption(configuration, "--worker-cpus", workerCpus);
     configuration.checkValid();
@@ -164,6 +174,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
         previousPorts.isEmpty() ? count : previousPorts.size(),
         count,
         maxCount,
+        zoneCount == null ? ClusterFiles.readZoneCount(root) : zoneCount,
         PortPlan.create(configuration, slotCount, previousPorts),
         nodeCpuList,
         workerCpuList);

@@ -14,7 +14,7 @@ class ClusterFilesTest {
   @Test
   void seedsIncludeTheNodesThatWereAddedEarlier() throws IOException {
     ClusterLayout layout =
-        new ClusterLayout(root, 1, 3, 3, new PortPlan(9092, 8080, 7070), null, null);
+        new ClusterLayout(root, 1, 3, 3, 0, new PortPlan(9092, 8080, 7070), null, null);
     assertThat(ClusterFiles.formatCurrentSeeds(layout)).isEqualTo("127.0.0.1:7070");
 
     Files.createDirectory(layout.getNodeDirectory(1));

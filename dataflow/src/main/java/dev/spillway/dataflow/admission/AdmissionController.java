@@ -10,6 +10,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.Refusal;
@@ -115,8 +116,9 @@ public final class AdmissionController implements Admission {
       TableLoad load = getLoad(table);
       long delayMillis = delays.computeDelayMillis(table.id());
       Optional<Refusal> sampled =
-          limits
-              .findOverload(load, diskQuotaBytes)
+          new LostInput(log.getState())
+              .findRefusal(table)
+              .or(() -> limits.findOverload(load, diskQuotaBytes))
               .or(() -> limits.findDelayRefusal(load, delayMillis))
               .or(
                   () ->

@@ -4,9 +4,9 @@ import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.PendingStage;
+import dev.spillway.log.state.PlacementPolicy;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -42,21 +42,19 @@ public record Assignment(SequencerState state) {
 
   /** Returns the node that keeps the backups of {@code nodeId}, and repeats its late merges. */
   public Member getStandby(int nodeId) {
-    return listSuccessors(nodeId).getFirst();
+    return getPlacement().listStandbys(nodeId).getFirst();
   }
 
   /** Returns the nodes to ask for a shard, in order of preference. */
   public List<Member> listShardProducers(Source.UnitPart part) {
     Optional<Member> origin = state.getMembership().findByIncarnation(part.incarnation());
-    List<Member> members = listSuccessors(origin.map(Member::nodeId).orElse(-1));
-    int bestPreference = getPreference(members.getFirst());
+    int originId = origin.map(Member::nodeId).orElse(-1);
+    List<Member> members = getPlacement().listStandbys(originId);
+    int bestRank = getPlacement().getStandbyRank(members.getFirst(), originId);
     int helperCount =
         (int)
             members.stream()
-                .takeWhile(
-                    member ->
-                        getPreference(member) == bestPreference
-                            && member.incarnation() != part.incarnation())
+                .takeWhile(member -> getPlacement().getStandbyRank(member, originId) == bestRank)
                 .count();
     // Consecutive slices and units use different nodes where there are more nodes than shards.
     int unitIndex = Long.hashCode(part.sliceStartMillis() / 100) + part.incarnation();
@@ -105,24 +103,12 @@ public record Assignment(SequencerState state) {
 
   /** Returns the nodes to ask for the output of a forwarding stage, in order of preference. */
   public List<Member> listOutputProducers(PendingStage stage, int group) {
-    List<Member> members = listSuccessors(getOwner(stage, group).nodeId());
+    List<Member> members = getPlacement().listStandbys(getOwner(stage, group).nodeId());
     Collections.rotate(members, 1);
     return members;
   }
 
-  /**
-   * Returns the live nodes after {@code nodeId}, cyclically: healthy ones first, and itself last.
-   */
-  private List<Member> listSuccessors(int nodeId) {
-    List<Member> members = new ArrayList<>(state.getMembership().getLiveMembers());
-    members.sort(
-        Comparator.comparing((Member member) -> member.nodeId() == nodeId)
-            .thenComparingInt(Assignment::getPreference)
-            .thenComparing(member -> member.nodeId() < nodeId));
-    return members;
-  }
-
-  private static int getPreference(Member member) {
-    return member.isSilent() ? 2 : member.isWarm() ? 0 : 1;
+  private PlacementPolicy getPlacement() {
+    return state.getMembership().getPlacement();
   }
 }

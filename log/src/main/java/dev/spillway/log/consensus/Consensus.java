@@ -61,6 +61,7 @@ public final class Consensus implements PeerListener {
   private final ClusterNetwork network;
   private final IdentityManager identities;
   private final LogComparison comparison;
+  private final MissingVoters missingVoters = new MissingVoters();
   private final ClusterFile clusterFile;
   private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
@@ -74,6 +75,7 @@ public final class Consensus implements PeerListener {
   private boolean isDiskDamaged;
 
   private volatile VoterStatus status;
+  private volatile Optional<String> missingVotersReason = Optional.empty();
   private volatile long lastTickMillis;
   private volatile boolean hasVote;
   private volatile boolean isStarted;
@@ -129,9 +131,9 @@ public final class Consensus implements PeerListener {
         identities::acceptInitRequest, environment.consensusLoop());
   }
 
-  /** See {@link IdentityManager#getConflict}. */
-  public Optional<String> getConflict() {
-    return identities.getConflict();
+  /** Returns why this node may have no leader, if it knows. Any thread may call. */
+  public Optional<String> findLeaderlessReason() {
+    return identities.getConflict().or(() -> missingVotersReason);
   }
 
   /** See {@link IdentityManager#isDisplaced}. */
@@ -286,6 +288,8 @@ public final class Consensus implements PeerListener {
     identities.tick(TICK_MILLIS);
     identities.startRecoveryIfDue().ifPresent(this::forceRecovery);
     boolean isReceivingFeed = peers.hasLeader();
+    missingVotersReason =
+        isReceivingFeed ? Optional.empty() : missingVoters.describe(lastTickMillis);
     if (state instanceof Running || isReceivingFeed) {
       comparison.reset();
     }
@@ -351,6 +355,7 @@ public final class Consensus implements PeerListener {
   }
 
   private void compareLog(int senderId, LogReply reply) {
+    missingVoters.record(senderId, reply, environment.clock().getMonotonicMillis());
     reply.peers().forEach(peers::putIfAbsent);
     reply.recentSenders().forEach(peers::putUnlessInContact);
     if (!comparedIdentity.equals(network.getIdentity())) {

@@ -192,8 +192,16 @@ final class LogComparison {
       // of the same five nodes.
       return replies.containsKey(best.learners().getFirst().nodeId());
     }
+    return silentCount <= getMaxSilentCount(voterCount, lostCount);
+  }
+
+  /** Returns how many voters may stay silent if {@code lostCount} have lost their logs. */
+  static int getMaxSilentCount(int voterCount, int lostCount) {
+    if (voterCount < 3) {
+      return lostCount < voterCount ? 0 : -1;
+    }
     // For an even count this is one below the majority, as a margin for a change in flight.
     int commitQuorum = (voterCount + 1) / 2;
-    return silentCount + Math.max(1, lostCount) < commitQuorum;
+    return commitQuorum - 1 - Math.max(1, lostCount);
   }
 }

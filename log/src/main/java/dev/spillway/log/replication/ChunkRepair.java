@@ -4,69 +4,76 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings this node's store in line with the sequencer's state: deletes garbage, fetches the chunks
  * that it should hold and lacks, and takes over its share of the replicas of lost or leaving nodes.
- * It tells the sequencer which of those chunks no node has.
+ *
+ * <p>The invariant: one turn of the main loop checks a bounded number of chunks, however many are
+ * retained. A chunk is checked after its entry in the {@link ChunkTable} changes, after a read of
+ * its copy fails, and again each second for as long as this node waits for it. A <em>full scan</em>
+ * checks all chunks, batch by batch. It runs after a start, and when a change of the {@link
+ * RepairPlan} gives this node work. Otherwise the same scan advances by one batch a second.
+ *
+ * <p>For example, node 3 has been down for 10 s. The plan no longer keeps its replicas, so each
+ * other node starts a full scan, and copies its share of them.
  */
 public final class ChunkRepair {
-  /** A restart takes less, so it causes no copying. */
-  private static final long REPLACEMENT_TIMEOUT_MILLIS = 10_000;
+  private static final int BATCH_CHUNK_COUNT = 512;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
 
-  private static final long SCAN_INTERVAL_MILLIS = 1_000;
-  private static final int MAX_ACTIVE_BYTES = 8 << 20;
-  private static final long COPY_TIMEOUT_MILLIS = 5_000;
+  /** A new chunk's copy may be on its way, and input is deleted before it needs a further one. */
+  private static final long NEW_CHUNK_DELAY_MILLIS = 1_250;
 
-  /** A shorter chunk counts with this length, which limits the active copies to 16. */
-  private static final int MIN_COPY_BYTES = MAX_ACTIVE_BYTES / 16;
+  /** Between batches. Readiness waits for the first scan, which therefore pauses less. */
+  private static final long BATCH_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  /** Unavailable chunks are searched again in turn, at most this many after each scan. */
-  private static final int MAX_RETRY_COUNT = 256;
+  private static final long FIRST_SCAN_PAUSE_NANOS = BATCH_PAUSE_NANOS / 16;
+
+  private enum ScanMode {
+    /** The full scan that finds what the disk lacks after a start. */
+    FIRST,
+    FULL,
+    BACKGROUND
+  }
 
   private final int localId;
   private final LogEnvironment environment;
   private final ChunkStore store;
-  private final ChunkFetcher fetcher;
   private final CopyConfirmations confirmations;
   private final Supplier<SequencerState> state;
   private final Consumer<Command> submitter;
-  private final TransferQueue copies = new TransferQueue(MAX_ACTIVE_BYTES, this::startCopy);
-  private final Map<Long, Long> deadlineMillisByChunk = new HashMap<>();
-  private final Set<Long> unreportedChunkIds = new TreeSet<>();
-  private final Set<Long> unstorableChunkIds = new TreeSet<>();
-  private Map<Long, Long> attemptMillisByChunk = new HashMap<>();
+  private final Events events = new Events();
+  private final ChunkCopier copier;
+  private final MissingReplicas missing = new MissingReplicas();
+  private final CheckQueue changedChunks = new CheckQueue(NEW_CHUNK_DELAY_MILLIS);
+  private final CheckQueue awaitedChunks = new CheckQueue(CHECK_INTERVAL_MILLIS);
 
-  /**
-   * The chunks that the previous scan missed. One seen for the first time may be on its way, or be
-   * input that is deleted before it needs a third copy.
-   */
-  private Set<Long> missing = Set.of();
-
-  /** The chunks that have needed a copy on this node at every scan since the start. */
+  /** The chunks that have needed a copy on this node at every check since the start. */
   private final Set<Long> unrestored = new HashSet<>();
 
-  private long nextScanMillis = Long.MIN_VALUE;
-  private boolean hasScanned;
-  private long lastScanTimeMillis;
-  private long replicatedUntilMillis;
+  /** The table that sends its events here. A snapshot replaces it. */
+  private @Nullable ChunkTable table;
+
+  private ChunkTable.Scan scan;
+  private ScanMode scanMode = ScanMode.FIRST;
+  private RepairPlan plan;
+
+  /** Whether the plan has changed during a full scan, whose earlier checks are outdated. */
+  private boolean isRescanDue;
+
+  private boolean isBatchScheduled;
+  private long nextBackgroundMillis = Long.MIN_VALUE;
 
   public ChunkRepair(
       int localId,
@@ -79,10 +86,14 @@ public final class ChunkRepair {
     this.localId = localId;
     this.environment = environment;
     this.store = store;
-    this.fetcher = fetcher;
     this.confirmations = confirmations;
     this.state = state;
     this.submitter = submitter;
+    copier = new ChunkCopier(localId, environment, store, fetcher, state, events);
+    SequencerState empty = new SequencerState();
+    scan = empty.getChunks().openScan();
+    plan = RepairPlan.create(empty);
+    store.setDamageListener(this::checkAgainLater);
   }
 
   /**
@@ -90,263 +101,205 @@ public final class ChunkRepair {
    * confirmed by enough other nodes.
    */
   public boolean isRestored() {
-    return hasScanned && unrestored.isEmpty();
+    return scanMode != ScanMode.FIRST && unrestored.isEmpty();
   }
 
   /** Returns a sequencer time, or 0. This node has stored all replicas assigned by then. */
   public long getReplicatedUntilMillis() {
-    return replicatedUntilMillis;
+    return missing.getCompleteUntilMillis();
   }
 
-  /** Returns the chunks that list this node as a replica, and that the latest scan missed. */
-  public Set<Long> getMissingChunkIds() {
-    return Collections.unmodifiableSet(missing);
+  /** Returns the chunks that list this node as a replica, and that it is known to lack. */
+  public Stream<Long> streamMissingChunkIds() {
+    return missing.streamChunkIds().filter(chunkId -> !changedChunks.contains(chunkId));
   }
 
   /** Called a few times a second while the node is registered. */
   public void step() {
     SequencerState current = state.get();
     store.removeInputIf(current::isGarbage);
+    copier.step(submitter);
+    if (!isBatchScheduled) {
+      checkBatch();
+    }
     long nowMillis = environment.clock().getMonotonicMillis();
-    deadlineMillisByChunk.entrySet().stream()
-        .filter(entry -> entry.getValue() <= nowMillis)
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::removeCopy);
-    if (!unreportedChunkIds.isEmpty()) {
-      submitter.accept(new Command.MarkUnavailable(List.copyOf(unreportedChunkIds)));
-      unreportedChunkIds.clear();
+    if (nowMillis >= nextBackgroundMillis) {
+      nextBackgroundMillis = nowMillis + CHECK_INTERVAL_MILLIS;
+      store.cleanResults(current::isGarbage, current.getChunks()::contains);
+      if (scanMode == ScanMode.BACKGROUND) {
+        var _ = scan.advance(BATCH_CHUNK_COUNT, this::checkUnlessQueued);
+      }
     }
-    if (!unstorableChunkIds.isEmpty()) {
-      submitter.accept(new Command.RemoveReplicas(localId, List.copyOf(unstorableChunkIds)));
-      unstorableChunkIds.clear();
-    }
-    if (nowMillis >= nextScanMillis) {
-      nextScanMillis = nowMillis + SCAN_INTERVAL_MILLIS;
-      store.removeResultsIf(current::isGarbage);
-      scan(current);
+    confirmations.sendRequests();
+    if (scanMode == ScanMode.BACKGROUND && current.getChunks().equals(table)) {
+      missing.advanceTo(current.getTimeMillis());
     }
   }
 
-  private void scan(SequencerState current) {
-    Membership membership = current.getMembership();
-    Set<Integer> keptNodeIds = new HashSet<>();
-    for (Member member : membership.getMembers()) {
-      boolean isLost =
-          !member.isLive()
-              && current.getTimeMillis() - member.sinceMillis() > REPLACEMENT_TIMEOUT_MILLIS;
-      if (!member.isDraining() && !isLost) {
-        keptNodeIds.add(member.nodeId());
+  /** Does a bounded part of the work that is due, and schedules the next if any remains. */
+  private void checkBatch() {
+    SequencerState current = state.get();
+    updatePlan(current);
+    long nowMillis = environment.clock().getMonotonicMillis();
+    boolean hasGarbage = store.removeReleasedResults(BATCH_CHUNK_COUNT, current::isGarbage);
+    boolean hasChanges = changedChunks.pollDue(nowMillis, BATCH_CHUNK_COUNT, this::checkById);
+    boolean hasAwaited = awaitedChunks.pollDue(nowMillis, BATCH_CHUNK_COUNT, this::checkById);
+    if (scanMode != ScanMode.BACKGROUND
+        && !scan.advance(BATCH_CHUNK_COUNT, this::checkUnlessQueued)) {
+      scanMode = isRescanDue ? ScanMode.FULL : ScanMode.BACKGROUND;
+      isRescanDue = false;
+    }
+    isBatchScheduled = hasGarbage || hasChanges || hasAwaited || scanMode != ScanMode.BACKGROUND;
+    if (isBatchScheduled) {
+      environment
+          .mainLoop()
+          .schedule(
+              scanMode == ScanMode.FIRST ? FIRST_SCAN_PAUSE_NANOS : BATCH_PAUSE_NANOS,
+              this::checkBatch);
+    }
+  }
+
+  private void updatePlan(SequencerState current) {
+    RepairPlan previous = plan;
+    plan = RepairPlan.create(current);
+    ChunkTable chunks = current.getChunks();
+    if (!chunks.equals(table)) {
+      // The new table has not reported how it differs from the previous one.
+      table = chunks;
+      chunks.setListener(events);
+      missing.streamChunkIds().forEach(this::checkAgainLater);
+      startFullScan(chunks);
+    } else if (!plan.isEquivalentTo(previous)
+        && chunks.getGroupSizes().keySet().stream().anyMatch(group -> mayRepair(group.nodeIds()))) {
+      if (scanMode == ScanMode.BACKGROUND) {
+        startFullScan(chunks);
+      } else {
+        isRescanDue = true;
       }
     }
-    List<Member> writableMembers =
-        membership.getActiveMembers().stream()
-            .filter(member -> !current.getNodes().isDiskFull(member))
-            .toList();
-    Set<Long> nowMissing = new HashSet<>();
-    Set<Long> awaitedIds = new HashSet<>();
-    List<ChunkDescriptor> requiredChunks = new ArrayList<>();
-    List<ChunkDescriptor> unlistedChunks = new ArrayList<>();
-    current.getChunks().stream()
-        .forEach(
-            chunk -> {
-              boolean isListed = chunk.replicas().contains(localId);
-              boolean isUnavailable = isUnavailable(chunk);
-              if (!isListed && !isUnavailable) {
-                if (isUnderReplicated(chunk, membership, writableMembers)) {
-                  awaitedIds.add(chunk.chunkId());
-                } else if (mayHaveLostCopy(chunk, membership)) {
-                  unlistedChunks.add(chunk);
-                }
-              }
-              if (isListed && !isStored(chunk)) {
-                nowMissing.add(chunk.chunkId());
-                if (!hasScanned || missing.contains(chunk.chunkId())) {
-                  requiredChunks.add(chunk);
-                }
-              } else if ((isUnavailable && isStored(chunk))
-                  || isReplacement(chunk, membership, keptNodeIds, writableMembers)) {
-                requiredChunks.add(chunk);
-              }
-            });
-    awaitedIds.addAll(nowMissing);
-    awaitedIds.addAll(
-        confirmations.findUnconfirmed(unlistedChunks, membership.getDurableCopyCount()));
-    if (hasScanned) {
-      unrestored.retainAll(awaitedIds);
+  }
+
+  /** A group does not show the order of its chunks' lists, so any of its nodes may be the last. */
+  private boolean mayRepair(List<Integer> replicas) {
+    List<Integer> repairerIds = plan.listRepairerIds(replicas);
+    return repairerIds.contains(localId) || (!repairerIds.isEmpty() && replicas.contains(localId));
+  }
+
+  private void startFullScan(ChunkTable chunks) {
+    scan = chunks.openScan();
+    scanMode = scanMode == ScanMode.FIRST ? ScanMode.FIRST : ScanMode.FULL;
+  }
+
+  private void checkAgainLater(long chunkId) {
+    awaitedChunks.add(chunkId, environment.clock().getMonotonicMillis());
+  }
+
+  private void checkById(long chunkId) {
+    state.get().getChunks().find(chunkId).ifPresentOrElse(this::check, () -> forget(chunkId));
+  }
+
+  private void checkUnlessQueued(ChunkDescriptor chunk) {
+    if (scanMode == ScanMode.FIRST
+        && (isMissing(chunk) || chunk.replicas().size() < plan.membership().getReplicaCount())) {
+      // A short list may be what this node's previous process left when it gave up a replica.
+      unrestored.add(chunk.chunkId());
+    }
+    if (!changedChunks.contains(chunk.chunkId())) {
+      check(chunk);
+    }
+  }
+
+  private void check(ChunkDescriptor chunk) {
+    long chunkId = chunk.chunkId();
+    boolean isMissing = isMissing(chunk);
+    if (isMissing) {
+      missing.addFound(chunkId);
     } else {
-      unrestored.addAll(awaitedIds);
+      missing.remove(chunkId);
     }
-    if (Collections.disjoint(missing, nowMissing)) {
-      replicatedUntilMillis = lastScanTimeMillis;
-    }
-    lastScanTimeMillis = current.getTimeMillis();
-    missing = nowMissing;
-    hasScanned = true;
-    enqueueCopies(requiredChunks);
-  }
-
-  /** The least recently attempted come first, so that chunks without a source starve no other. */
-  private void enqueueCopies(List<ChunkDescriptor> requiredChunks) {
-    Map<Long, Long> previous = attemptMillisByChunk;
-    ToLongFunction<ChunkDescriptor> attemptMillis =
-        chunk -> previous.getOrDefault(chunk.chunkId(), Long.MIN_VALUE);
-    requiredChunks.sort(Comparator.comparingLong(attemptMillis));
-    attemptMillisByChunk = new HashMap<>();
-    copies.clearWaiting();
-    int retryCount = 0;
-    for (ChunkDescriptor chunk : requiredChunks) {
-      attemptMillisByChunk.put(chunk.chunkId(), attemptMillis.applyAsLong(chunk));
-      if (!isUnavailable(chunk) || retryCount++ < MAX_RETRY_COUNT) {
-        copies.add(chunk.chunkId(), Math.max(MIN_COPY_BYTES, chunk.length()));
+    if (!isMissing && unrestored.contains(chunkId)) {
+      if (awaitsOtherCopies(chunk)) {
+        checkAgainLater(chunkId);
+      } else {
+        forget(chunkId);
       }
     }
+    if (isMissing || isListOutdated(chunk)) {
+      copier.enqueue(chunk);
+    }
+  }
+
+  private void forget(long chunkId) {
+    missing.remove(chunkId);
+    unrestored.remove(chunkId);
+    confirmations.forget(chunkId);
+  }
+
+  private boolean isMissing(ChunkDescriptor chunk) {
+    return chunk.replicas().contains(localId) && !isStored(chunk);
+  }
+
+  /** Returns whether this node is to submit {@link Command.AddReplica} once it stores the chunk. */
+  private boolean isListOutdated(ChunkDescriptor chunk) {
+    return (isUnavailable(chunk) && isStored(chunk)) || plan.isRepairer(localId, chunk);
+  }
+
+  private boolean awaitsOtherCopies(ChunkDescriptor chunk) {
+    if (chunk.replicas().contains(localId) || isUnavailable(chunk)) {
+      return false;
+    }
+    return plan.isUnderReplicated(chunk.replicas())
+        || !confirmations.checkConfirmed(chunk, plan.membership().getDurableCopyCount());
   }
 
   private boolean isUnavailable(ChunkDescriptor chunk) {
     return state.get().getChunks().isUnavailable(chunk.chunkId());
   }
 
-  /** A replica beyond the durable copies is missed only if some disk has space for it. */
-  private static boolean isUnderReplicated(
-      ChunkDescriptor chunk, Membership membership, List<Member> writableMembers) {
-    List<Integer> replicas = chunk.replicas();
-    return replicas.size() < membership.getDurableCopyCount()
-        || (replicas.size() < getReplicaCount(membership)
-            && writableMembers.stream().anyMatch(member -> !replicas.contains(member.nodeId())));
-  }
-
-  /** A short list may be what this node's previous process left when it gave up a replica. */
-  private boolean mayHaveLostCopy(ChunkDescriptor chunk, Membership membership) {
-    return hasScanned
-        ? unrestored.contains(chunk.chunkId())
-        : chunk.replicas().size() < getReplicaCount(membership);
-  }
-
-  private static int getReplicaCount(Membership membership) {
-    return Math.min(ChunkTable.REPLICA_COUNT, membership.getPermanentCount());
-  }
-
   private boolean isStored(ChunkDescriptor chunk) {
     return store.contains(chunk.chunkId(), chunk.checksum());
   }
 
-  private boolean canStore(ChunkDescriptor chunk) {
-    return isStored(chunk) || store.hasSpaceForRepair(chunk.length());
-  }
-
-  /**
-   * Returns whether this node is the one to add a replica, or to drop a leaving node from the list.
-   */
-  private boolean isReplacement(
-      ChunkDescriptor chunk,
-      Membership membership,
-      Set<Integer> keptNodeIds,
-      List<Member> writableMembers) {
-    int keptCount = 0;
-    for (int nodeId : chunk.replicas()) {
-      keptCount += keptNodeIds.contains(nodeId) ? 1 : 0;
+  private final class Events implements ChunkTable.Listener, ChunkCopier.Listener {
+    @Override
+    public void onChanged(ChunkDescriptor chunk) {
+      if (isMissing(chunk)) {
+        missing.addAssigned(chunk.chunkId());
+      }
+      changedChunks.add(chunk.chunkId(), environment.clock().getMonotonicMillis());
     }
-    if (keptCount > 0 && keptCount >= getReplicaCount(membership)) {
-      return keptCount < chunk.replicas().size() && isLastKeptReplica(chunk, keptNodeIds);
-    }
-    List<Member> candidates =
-        writableMembers.stream()
-            .filter(member -> !chunk.replicas().contains(member.nodeId()))
-            .toList();
-    if (candidates.isEmpty()) {
-      // Otherwise the drain of one lost node would wait for the return of another.
-      return keptCount > 0
-          && hasSurplusLostReplica(chunk, membership)
-          && isLastKeptReplica(chunk, keptNodeIds);
-    }
-    return candidates
-            .get(Math.floorMod(ProposalId.getCounter(chunk.chunkId()), candidates.size()))
-            .nodeId()
-        == localId;
-  }
 
-  /** The last replica may not have the chunk yet, so only it can tell that the list is safe. */
-  private boolean isLastKeptReplica(ChunkDescriptor chunk, Set<Integer> keptNodeIds) {
-    return chunk.replicas().stream().filter(keptNodeIds::contains).toList().getLast() == localId;
-  }
+    @Override
+    public void onDeleted(ChunkDescriptor chunk) {
+      changedChunks.remove(chunk.chunkId());
+      forget(chunk.chunkId());
+      store.releaseResult(chunk.chunkId(), chunk.checksum());
+    }
 
-  /** Returns whether the list has every permanent member, and draining ones that are all down. */
-  private static boolean hasSurplusLostReplica(ChunkDescriptor chunk, Membership membership) {
-    for (Member member : membership.getMembers()) {
-      boolean isListed = chunk.replicas().contains(member.nodeId());
-      if (member.isDraining() ? (isListed && member.isLive()) : !isListed) {
-        return false;
+    @Override
+    public boolean isCopyRequired(ChunkDescriptor chunk) {
+      return isMissing(chunk) || isListOutdated(chunk);
+    }
+
+    @Override
+    public void onStored(long chunkId) {
+      boolean wasMissing = missing.remove(chunkId);
+      ChunkDescriptor chunk = state.get().getChunks().find(chunkId).orElse(null);
+      if (chunk == null) {
+        return;
+      }
+      boolean isListed = chunk.replicas().contains(localId);
+      if (isListed) {
+        forget(chunkId);
+      }
+      if (!isListed || !wasMissing || isUnavailable(chunk)) {
+        submitter.accept(new Command.AddReplica(chunkId, localId));
       }
     }
-    return chunk.replicas().size() > membership.getPermanentCount();
-  }
 
-  private void startCopy(long chunkId) {
-    long nowMillis = environment.clock().getMonotonicMillis();
-    attemptMillisByChunk.put(chunkId, nowMillis);
-    deadlineMillisByChunk.put(chunkId, nowMillis + COPY_TIMEOUT_MILLIS);
-    ChunkDescriptor descriptor = state.get().getChunks().find(chunkId).orElse(null);
-    if (descriptor == null) {
-      removeCopy(chunkId);
-    } else if (canStore(descriptor)) {
-      fetchAndStore(descriptor);
-    } else {
-      // A local copy whose last read failed needs no space, and may be readable again.
-      store.read(
-          chunkId,
-          descriptor.checksum(),
-          _ -> {
-            if (!isStored(descriptor)
-                && descriptor.replicas().size() > 1
-                && descriptor.replicas().contains(localId)) {
-              unstorableChunkIds.add(chunkId);
-            }
-            removeCopy(chunkId);
-          });
+    @Override
+    public void onAttemptEnded(long chunkId) {
+      checkAgainLater(chunkId);
     }
-  }
-
-  private void fetchAndStore(ChunkDescriptor descriptor) {
-    long chunkId = descriptor.chunkId();
-    var _ =
-        fetcher
-            .searchChunk(chunkId)
-            .thenAcceptAsync(
-                chunk -> {
-                  if (chunk.isPresent() && canStore(descriptor)) {
-                    store.write(chunk.get(), () -> finishCopy(chunkId));
-                    return;
-                  }
-                  boolean exists = state.get().getChunks().contains(chunkId);
-                  if (chunk.isEmpty() && exists && !isUnavailable(descriptor)) {
-                    unreportedChunkIds.add(chunkId);
-                  }
-                  removeCopy(chunkId);
-                },
-                environment.mainLoop());
-  }
-
-  private void finishCopy(long chunkId) {
-    SequencerState current = state.get();
-    boolean isListOutdated =
-        current
-            .getChunks()
-            .find(chunkId)
-            .filter(
-                chunk ->
-                    !chunk.replicas().contains(localId)
-                        || !missing.contains(chunkId)
-                        || isUnavailable(chunk))
-            .isPresent();
-    if (isListOutdated) {
-      submitter.accept(new Command.AddReplica(chunkId, localId));
-    }
-    removeCopy(chunkId);
-  }
-
-  private void removeCopy(long chunkId) {
-    deadlineMillisByChunk.remove(chunkId);
-    copies.finish(chunkId);
   }
 }

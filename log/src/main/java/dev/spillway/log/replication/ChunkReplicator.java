@@ -5,13 +5,14 @@ import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.PlacementPolicy;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,9 +25,9 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
- * Makes this node's chunks durable: sends each to this node and its successors, and waits for
- * {@link Membership#getDurableCopyCount} syncs. A small chunk goes to all its replicas at once. A
- * chunk that waits too long goes to one more node, and a late node is skipped. See
+ * Makes this node's chunks durable: sends each to its {@link WriteTargets}, and waits for the syncs
+ * that {@link PlacementPolicy#isDurable} requires. A small chunk goes to all its replicas at once.
+ * A chunk that waits too long goes to one more node, and a late node is skipped. See
  * journal/chunk-hedging.md.
  */
 public final class ChunkReplicator {
@@ -54,9 +55,6 @@ public final class ChunkReplicator {
     }
   }
 
-  /** A node that could store a chunk. The lowest rank is asked first. */
-  private record Candidate(Member member, int rank) {}
-
   private final int localId;
   private final long maxEagerCopyBytes;
   private final LogEnvironment environment;
@@ -79,14 +77,25 @@ public final class ChunkReplicator {
     this.state = state;
   }
 
-  /** Returns whether enough nodes have disk space for new input. */
-  public boolean hasDiskSpace() {
-    int fullCount = 0;
-    List<Member> members = state.get().getMembership().getLiveMembers();
-    for (Member member : members) {
-      fullCount += isFull(member) ? 1 : 0;
+  /** Returns why no new input can become durable until an operator acts or nodes return. */
+  public Optional<StorageFailure> findStorageFailure() {
+    Membership membership = state.get().getMembership();
+    if (membership.getResponsiveMembers().size() < membership.getMembers().size()
+        && getPlacement()
+            .isInOneZone(membership.getResponsiveMembers().stream().map(Member::nodeId).toList())) {
+      return Optional.of(StorageFailure.ONE_ZONE);
     }
-    return fullCount == 0 || members.size() - fullCount >= getRequiredCopyCount();
+    return hasDiskSpace() ? Optional.empty() : Optional.of(StorageFailure.DISKS_FULL);
+  }
+
+  private boolean hasDiskSpace() {
+    List<Member> members = state.get().getMembership().getLiveMembers();
+    List<Integer> writableIds =
+        members.stream()
+            .filter(member -> !state.get().getNodes().isDiskFull(member))
+            .map(Member::nodeId)
+            .toList();
+    return writableIds.size() == members.size() || getPlacement().isDurable(writableIds);
   }
 
   /** Keeps trying until {@code chunk} is durable, or until {@link #cancelAll}. */
@@ -136,7 +145,7 @@ public final class ChunkReplicator {
       return;
     }
     transfer.stored.add(nodeId);
-    if (transfer.stored.size() >= getRequiredCopyCount()) {
+    if (getPlacement().isDurable(transfer.stored)) {
       // A sample that included the timeouts before this request would raise them without bound.
       long requestNanos = Objects.requireNonNull(transfer.lastRequestNanosByNodeId.get(nodeId));
       monitor.recordDuration(environment.clock().getMonotonicNanos() - requestNanos);
@@ -146,26 +155,15 @@ public final class ChunkReplicator {
 
   private void finishIfDurable(Transfer transfer) {
     DiskRecord chunk = transfer.chunk;
-    if (transfer.stored.size() >= getRequiredCopyCount() && cancel(chunk.getKey())) {
+    if (getPlacement().isDurable(transfer.stored) && cancel(chunk.getKey())) {
       transfer.onDurable.accept(
           new ChunkDescriptor(
               chunk.getKey(),
               chunk.getContent().remaining(),
               chunk.getChecksum(),
-              listReplicas(transfer),
+              getTargets(transfer).listReplicas(monitor::isLate, isLastResort(transfer)),
               transfer.lastIncarnation));
     }
-  }
-
-  /** A listed node that was not sent the chunk fetches it, unless the chunk is deleted soon. */
-  private List<Integer> listReplicas(Transfer transfer) {
-    List<Integer> replicas = new ArrayList<>(transfer.stored);
-    replicas.addAll(transfer.waiting);
-    replicas.addAll(selectTargets(transfer, monitor::isLate, Integer.MAX_VALUE));
-    replicas
-        .subList(transfer.stored.size(), replicas.size())
-        .sort(Comparator.comparing(monitor::isLate));
-    return List.copyOf(replicas.subList(0, Math.min(replicas.size(), ChunkTable.REPLICA_COUNT)));
   }
 
   /** Returns false if the chunk is already durable. Otherwise it is never reported as durable. */
@@ -219,42 +217,20 @@ public final class ChunkReplicator {
     return ProposalId.getKind(transfer.chunk.getKey()) == ProposalKind.INPUT;
   }
 
-  /** Returns the nodes not asked yet, best first: this one, then its healthy successors. */
   private List<Integer> selectTargets(Transfer transfer, IntPredicate isLate, int maxCount) {
-    List<Candidate> candidates = new ArrayList<>();
-    for (Member member : state.get().getMembership().getMembers()) {
-      int nodeId = member.nodeId();
-      if (!transfer.waiting.contains(nodeId) && !transfer.stored.contains(nodeId)) {
-        int rank = 2 * getPenalty(member, isLate) + (nodeId < localId ? 1 : 0);
-        candidates.add(new Candidate(member, rank));
-      }
-    }
-    candidates.sort((left, right) -> Integer.compare(left.rank, right.rank));
-    List<Integer> targets = new ArrayList<>();
-    for (Candidate candidate : candidates) {
-      Member member = candidate.member;
-      boolean isFit = member.isActive() && !isFull(member);
-      boolean isNeeded =
-          targets.size() + transfer.waiting.size() + transfer.stored.size()
-              < getRequiredCopyCount();
-      boolean isLastResort = transfer.retryNanos == MAX_RETRY_NANOS && member.isLive();
-      if (targets.size() < maxCount && (isFit || isNeeded || isLastResort)) {
-        targets.add(member.nodeId());
-      }
-    }
-    return targets;
+    return getTargets(transfer).selectNodeIds(isLate, maxCount, isLastResort(transfer));
   }
 
-  private int getPenalty(Member member, IntPredicate isLate) {
-    return (member.isLive() ? 0 : 16)
-        + (member.isDraining() ? 8 : 0)
-        + (isFull(member) ? 4 : 0)
-        + (isLate.test(member.nodeId()) ? 2 : 0)
-        + (member.isWarm() || member.nodeId() == localId ? 0 : 1);
+  private WriteTargets getTargets(Transfer transfer) {
+    return new WriteTargets(state.get(), localId, transfer.stored, transfer.waiting);
   }
 
-  private boolean isFull(Member member) {
-    return state.get().getNodes().isDiskFull(member);
+  private static boolean isLastResort(Transfer transfer) {
+    return transfer.retryNanos == MAX_RETRY_NANOS;
+  }
+
+  private PlacementPolicy getPlacement() {
+    return state.get().getMembership().getPlacement();
   }
 
   private int getRequiredCopyCount() {

@@ -17,42 +17,46 @@ import java.util.TreeMap;
  * new disk that is full, and leaves the list. It is ready only when nodes 1 and 2 have confirmed.
  */
 public final class CopyConfirmations {
-  private static final int MAX_REQUESTED_CHUNK_COUNT = 16_384;
+  private static final int MAX_REQUESTED_CHUNK_COUNT = 4_096;
 
   private final ChunkProtocol protocol;
-  private Map<Long, Set<Integer>> confirmedNodeIdsByChunk = Map.of();
+  private final Map<Long, Set<Integer>> confirmedNodeIdsByChunk = new HashMap<>();
+  private final Map<Integer, List<ChunkDescriptor>> requestsByNodeId = new TreeMap<>();
 
   public CopyConfirmations(ChunkProtocol protocol) {
     this.protocol = protocol;
   }
 
   /**
-   * Returns the ids of those {@code chunks} that fewer than {@code copyCount} replicas have
-   * confirmed, and asks their other replicas. Confirmations of all other chunks are forgotten.
+   * Returns whether {@code copyCount} replicas have confirmed {@code chunk}. Otherwise the next
+   * {@link #sendRequests} asks its other replicas.
    */
-  Set<Long> findUnconfirmed(List<ChunkDescriptor> chunks, int copyCount) {
-    Map<Long, Set<Integer>> pending = new HashMap<>();
-    Map<Integer, List<ChunkDescriptor>> requestsByNodeId = new TreeMap<>();
-    for (ChunkDescriptor chunk : chunks) {
-      Set<Integer> confirmedIds =
-          confirmedNodeIdsByChunk.getOrDefault(chunk.chunkId(), new HashSet<>());
-      confirmedIds.retainAll(chunk.replicas());
-      if (confirmedIds.size() >= copyCount) {
-        continue;
-      }
-      pending.put(chunk.chunkId(), confirmedIds);
-      for (int nodeId : chunk.replicas()) {
+  boolean checkConfirmed(ChunkDescriptor chunk, int copyCount) {
+    Set<Integer> confirmedIds =
+        confirmedNodeIdsByChunk.computeIfAbsent(chunk.chunkId(), _ -> new HashSet<>());
+    confirmedIds.retainAll(chunk.replicas());
+    if (confirmedIds.size() >= copyCount) {
+      return true;
+    }
+    for (int nodeId : chunk.replicas()) {
+      if (!confirmedIds.contains(nodeId)) {
         List<ChunkDescriptor> request =
             requestsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>());
-        if (!confirmedIds.contains(nodeId) && request.size() < MAX_REQUESTED_CHUNK_COUNT) {
+        if (request.size() < MAX_REQUESTED_CHUNK_COUNT) {
           request.add(chunk);
         }
       }
     }
-    confirmedNodeIdsByChunk = pending;
-    requestsByNodeId.values().removeIf(List::isEmpty);
+    return false;
+  }
+
+  void sendRequests() {
     requestsByNodeId.forEach(protocol::requestConfirmation);
-    return pending.keySet();
+    requestsByNodeId.clear();
+  }
+
+  void forget(long chunkId) {
+    confirmedNodeIdsByChunk.remove(chunkId);
   }
 
   public void onConfirmed(int nodeId, List<Long> chunkIds) {

@@ -28,8 +28,8 @@ final class TransferQueue {
     }
   }
 
-  void clearWaiting() {
-    waitingLengths.clear();
+  boolean contains(long chunkId) {
+    return waitingLengths.containsKey(chunkId) || activeLengths.containsKey(chunkId);
   }
 
   /** Removes a waiting or active chunk. */

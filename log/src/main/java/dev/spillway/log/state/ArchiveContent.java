@@ -17,13 +17,19 @@ public record ArchiveContent(
     List<PublishedWindows> entries, Map<Long, ByteBuffer> contentByChunkId) {
   public static final ArchiveContent EMPTY = new ArchiveContent(List.of(), Map.of());
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** The sequencer's entry version whose encoding the entries of format version 1 have. */
+  private static final int FIRST_FORMAT_ENTRY_VERSION = 8;
 
   /** The result shares the bytes of {@code chunk}. */
   public static ArchiveContent decode(ByteBuffer chunk) {
     WireReader reader = new WireReader(chunk);
-    reader.readVersion("result archive", FORMAT_VERSION);
-    List<PublishedWindows> entries = reader.readList(PublishedWindows::readFrom);
+    int version = reader.readVersion("result archive", 1, FORMAT_VERSION);
+    List<PublishedWindows> entries =
+        reader.readWithVersion(
+            version == 1 ? FIRST_FORMAT_ENTRY_VERSION : SequencerEntry.VERSION,
+            input -> input.readList(PublishedWindows::readFrom));
     Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
     for (int count = reader.readCount(); count > 0; count--) {
       contentByChunkId.put(reader.readVarLong(), reader.readBuffer());

@@ -2,11 +2,13 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,9 +27,42 @@ public final class ChunkTable {
    */
   private record Entry(ChunkDescriptor descriptor, int referenceCount) {}
 
-  private final Map<Long, Entry> entries = new LinkedHashMap<>();
+  /** Receives the changes of a table while an entry is being applied. */
+  public interface Listener {
+    Listener NONE = new Listener() {};
+
+    /** Called for a new chunk, for new replicas, and when a chunk is marked as unavailable. */
+    default void onChanged(ChunkDescriptor chunk) {}
+
+    default void onDeleted(ChunkDescriptor chunk) {}
+  }
+
+  /** A position in the table, which stays valid while the table changes. */
+  public interface Scan {
+    /** See {@link CursorMap.Cursor#advance}. */
+    boolean advance(int maxCount, Consumer<ChunkDescriptor> visitor);
+  }
+
+  private final CursorMap<Long, Entry> entries = new CursorMap<>();
+  private final Map<ReplicaGroup, Integer> groupSizes = new LinkedHashMap<>();
   private final Map<Long, Long> unavailableMillisByChunkId = new LinkedHashMap<>();
   private final BackupHolds holds = new BackupHolds();
+  private Listener listener = Listener.NONE;
+
+  public void setListener(Listener listener) {
+    this.listener = listener;
+  }
+
+  public Scan openScan() {
+    CursorMap<Long, Entry>.Cursor cursor = entries.openCursor();
+    return (maxCount, visitor) ->
+        cursor.advance(maxCount, (_, entry) -> visitor.accept(entry.descriptor()));
+  }
+
+  /** Returns the number of chunks in each group that has any. */
+  public Map<ReplicaGroup, Integer> getGroupSizes() {
+    return Collections.unmodifiableMap(groupSizes);
+  }
 
   public BackupHolds getHolds() {
     return holds;
@@ -35,7 +70,8 @@ public final class ChunkTable {
 
   /** Returns the chunks that the state needs: all but those that are kept only for a backup. */
   public List<ChunkDescriptor> listReferenced() {
-    return entries.values().stream()
+    return entries
+        .streamValues()
         .filter(entry -> entry.referenceCount() > 0)
         .map(Entry::descriptor)
         .toList();
@@ -51,11 +87,11 @@ public final class ChunkTable {
   }
 
   public boolean contains(long chunkId) {
-    return entries.containsKey(chunkId);
+    return entries.get(chunkId) != null;
   }
 
   public Stream<ChunkDescriptor> stream() {
-    return entries.values().stream().map(Entry::descriptor);
+    return entries.streamValues().map(Entry::descriptor);
   }
 
   public boolean hasUnavailableChunks() {
@@ -67,6 +103,28 @@ public final class ChunkTable {
     return unavailableMillisByChunkId.containsKey(chunkId);
   }
 
+  /** Returns whether a chunk is marked as unavailable, or has no responsive replica. */
+  boolean isUnreadable(long chunkId, Membership membership) {
+    return isUnavailable(chunkId)
+        || find(chunkId).orElseThrow().replicas().stream().noneMatch(membership::isResponsive);
+  }
+
+  /** Returns whether {@link #isUnreadable} holds for any chunk. */
+  boolean hasUnreadableChunks(Membership membership) {
+    return hasUnavailableChunks()
+        || (membership.getResponsiveMembers().size() < membership.getMembers().size()
+            && groupSizes.keySet().stream()
+                .anyMatch(group -> group.nodeIds().stream().noneMatch(membership::isResponsive)));
+  }
+
+  Set<Long> getUnavailableChunkIds() {
+    return Collections.unmodifiableSet(unavailableMillisByChunkId.keySet());
+  }
+
+  boolean hasReplicaOn(int nodeId) {
+    return groupSizes.keySet().stream().anyMatch(group -> group.nodeIds().contains(nodeId));
+  }
+
   /** Revokes the marks of the chunks that a returning node may hold. */
   void revokeMarks(int nodeId) {
     unavailableMillisByChunkId
@@ -75,9 +133,14 @@ public final class ChunkTable {
   }
 
   void markUnavailable(List<Long> chunkIds, long nowMillis) {
-    chunkIds.stream()
-        .filter(this::contains)
-        .forEach(chunkId -> unavailableMillisByChunkId.put(chunkId, nowMillis));
+    for (long chunkId : chunkIds) {
+      find(chunkId)
+          .ifPresent(
+              chunk -> {
+                unavailableMillisByChunkId.put(chunkId, nowMillis);
+                listener.onChanged(chunk);
+              });
+    }
   }
 
   /** Returns whether no live node has the chunk, and each replica that is down is being drained. */
@@ -117,7 +180,19 @@ public final class ChunkTable {
   }
 
   private void put(ChunkDescriptor descriptor, int referenceCount) {
-    entries.put(descriptor.chunkId(), new Entry(descriptor, referenceCount));
+    Entry previous = entries.put(descriptor.chunkId(), new Entry(descriptor, referenceCount));
+    if (previous != null && previous.descriptor().equals(descriptor)) {
+      return;
+    }
+    if (previous != null) {
+      leaveGroup(previous.descriptor());
+    }
+    groupSizes.merge(ReplicaGroup.of(descriptor), 1, Integer::sum);
+    listener.onChanged(descriptor);
+  }
+
+  private void leaveGroup(ChunkDescriptor chunk) {
+    groupSizes.computeIfPresent(ReplicaGroup.of(chunk), (_, size) -> size > 1 ? size - 1 : null);
   }
 
   void release(long chunkId) {
@@ -138,11 +213,15 @@ public final class ChunkTable {
   }
 
   private void delete(long chunkId) {
-    entries.remove(chunkId);
+    Entry entry = entries.remove(chunkId);
     unavailableMillisByChunkId.remove(chunkId);
+    if (entry != null) {
+      leaveGroup(entry.descriptor());
+      listener.onDeleted(entry.descriptor());
+    }
   }
 
-  /** Adds a replica. Inactive ones are dropped as far as the active ones replace them. */
+  /** Adds a replica, and drops the surplus: inactive replicas, and then those that share a zone. */
   boolean addReplica(long chunkId, int nodeId, Membership membership) {
     Entry entry = entries.get(chunkId);
     if (entry == null || membership.findByNodeId(nodeId).isEmpty()) {
@@ -150,17 +229,22 @@ public final class ChunkTable {
     }
     unavailableMillisByChunkId.remove(chunkId);
     ChunkDescriptor old = entry.descriptor();
-    Comparator<Member> preference =
-        Comparator.comparing((Member member) -> member.nodeId() != nodeId)
-            .thenComparing(Member::isDraining)
-            .thenComparing(member -> !member.isLive());
+    Map<Integer, Integer> rankByNodeId = new LinkedHashMap<>();
+    for (Member member : membership.getMembers()) {
+      if (member.nodeId() == nodeId) {
+        rankByNodeId.put(nodeId, 0);
+      } else if (old.replicas().contains(member.nodeId())) {
+        rankByNodeId.put(
+            member.nodeId(), 1 + (member.isDraining() ? 2 : 0) + (member.isLive() ? 0 : 1));
+      }
+    }
     List<Integer> replicas =
-        membership.getMembers().stream()
-            .filter(member -> member.nodeId() == nodeId || old.replicas().contains(member.nodeId()))
-            .sorted(preference)
-            .limit(Math.min(REPLICA_COUNT, membership.getPermanentCount()))
-            .map(Member::nodeId)
-            .toList();
+        membership
+            .getPlacement()
+            .selectReplicas(
+                List.copyOf(rankByNodeId.keySet()),
+                rankByNodeId::get,
+                membership.getReplicaCount());
     setReplicas(entry, replicas);
     return true;
   }
@@ -170,7 +254,7 @@ public final class ChunkTable {
     expireHolds(Long.MAX_VALUE);
     unavailableMillisByChunkId.clear();
     int index = 0;
-    for (Entry entry : List.copyOf(entries.values())) {
+    for (Entry entry : entries.streamValues().toList()) {
       setReplicas(
           entry,
           IntStream.range(index, index + Math.min(REPLICA_COUNT, nodeIds.size()))
@@ -210,10 +294,13 @@ public final class ChunkTable {
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(entries.size());
-    for (Entry entry : entries.values()) {
-      entry.descriptor().writeTo(writer);
-      writer.writeVarInt(entry.referenceCount());
-    }
+    entries
+        .streamValues()
+        .forEach(
+            entry -> {
+              entry.descriptor().writeTo(writer);
+              writer.writeVarInt(entry.referenceCount());
+            });
     writer.writeList(
         unavailableMillisByChunkId.entrySet(),
         (mark, target) -> target.writeVarLong(mark.getKey()).writeVarLong(mark.getValue()));

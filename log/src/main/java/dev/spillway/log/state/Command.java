@@ -112,6 +112,12 @@ public sealed interface Command {
   record Condemn(int tableId, int partition, long offset, String reason, List<Integer> outputIds)
       implements Command {}
 
+  /**
+   * Gives up the table's unpublished windows that need an unreadable chunk when this is applied.
+   * Rejected if there are none. See {@link LostInput}.
+   */
+  record SkipWindows(int tableId) implements Command {}
+
   /** Writes to the key-value store; an empty value deletes. Rejected if the store is full. */
   record PutValues(Map<String, String> values) implements Command {}
 

@@ -34,6 +34,7 @@ final class CommandCodec {
       }
       case Command.SetRampStep(int incarnation, int step) ->
           writer.writeByte(45).writeVarInt(incarnation).writeVarInt(step);
+      case Command.SkipWindows(int tableId) -> writer.writeByte(73).writeVarInt(tableId);
       case Command.Drain(int nodeId) -> writer.writeByte(5).writeVarInt(nodeId);
       case Command.Remove(int nodeId) -> writer.writeByte(6).writeVarInt(nodeId);
       case Command.CommitInput(
@@ -165,6 +166,7 @@ final class CommandCodec {
       case 8 ->
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
+      case 73 -> new Command.SkipWindows(reader.readVarInt());
       case 70 -> new Command.MarkUnavailable(reader.readList(WireReader::readVarLong));
       case 72 ->
           new Command.RemoveReplicas(reader.readVarInt(), reader.readList(WireReader::readVarLong));

@@ -38,6 +38,11 @@ public record Member(
     return new Member(nodeId, 0, 0, addresses, false, false, sinceMillis, WARM_STEP);
   }
 
+  /** Returns the node's failure domain, or {@link NodeAddresses#NO_ZONE}. */
+  public String getZone() {
+    return addresses.zone();
+  }
+
   /** Returns whether the node takes new replicas, and work as far as its step allows. */
   public boolean isActive() {
     return isLive && !isDraining;

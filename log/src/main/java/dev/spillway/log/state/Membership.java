@@ -20,6 +20,7 @@ public final class Membership {
   private final List<Member> ownerCandidates;
   private final List<Member> warmMembers;
   private final List<Member> permanentMembers;
+  private final PlacementPolicy placement;
 
   public Membership(int epoch, List<Member> members) {
     this.epoch = epoch;
@@ -37,6 +38,11 @@ public final class Membership {
             .filter(candidates -> !candidates.isEmpty())
             .findFirst()
             .orElse(liveMembers);
+    placement = new PlacementPolicy(this.members, getDurableCopyCount());
+  }
+
+  public PlacementPolicy getPlacement() {
+    return placement;
   }
 
   /** Returns a number that rises with every change. It serves as the Kafka leader epoch. */
@@ -79,6 +85,16 @@ public final class Membership {
    */
   public int getDurableCopyCount() {
     return getPermanentCount() >= 5 ? 3 : Math.min(2, getPermanentCount());
+  }
+
+  /** Returns the number of nodes that should hold each chunk. */
+  public int getReplicaCount() {
+    return Math.min(ChunkTable.REPLICA_COUNT, getPermanentCount());
+  }
+
+  /** Returns whether {@code nodeId} is a member that is neither fenced nor silent. */
+  public boolean isResponsive(int nodeId) {
+    return findByNodeId(nodeId).filter(Member::isResponsive).isPresent();
   }
 
   /** Returns whether {@code nodeCount} nodes are enough to take the work of all: two thirds. */

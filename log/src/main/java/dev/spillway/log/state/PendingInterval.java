@@ -41,6 +41,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   private long releasedRecordCount;
   private int generation;
   private boolean isComplete;
+  private boolean isSkipped;
 
   PendingInterval(
       IntervalId id, long startMillis, long endMillis, KeyGroups keyGroups, StageGraph graph) {
@@ -150,6 +151,19 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   /** Returns whether it has all the results that it needs, which are then final. */
   public boolean isComplete() {
     return isComplete;
+  }
+
+  /** Returns whether it was given up for lost input. It is then complete, and has no results. */
+  public boolean isSkipped() {
+    return isSkipped;
+  }
+
+  /** Completes it without results, and returns the chunks of those that it had. */
+  List<Command.CommitResult> skip() {
+    List<Command.CommitResult> removed = startGeneration();
+    isComplete = true;
+    isSkipped = true;
+    return removed;
   }
 
   /** All of its input must have arrived before {@code timeMillis}. */
@@ -266,13 +280,14 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
 
   void writeProgress(WireWriter writer) {
     writer.writeVarLong(releasedRecordCount).writeVarInt(generation).writeBoolean(isComplete);
-    writer.writeList(results.listChunks(), CommandCodec::write);
+    writer.writeBoolean(isSkipped).writeList(results.listChunks(), CommandCodec::write);
   }
 
   void readProgress(WireReader reader) {
     releasedRecordCount = reader.readVarLong();
     generation = reader.readVarInt();
     isComplete = reader.readBoolean();
+    isSkipped = reader.getVersion() > 8 && reader.readBoolean();
     readChunks(reader).forEach(results::add);
     if (reader.getVersion() <= 8 && !(this instanceof DeadLetterWindow)) {
       // Every interval had a list of its views' dead letters, which was empty for the others.

@@ -10,6 +10,7 @@ import java.util.List;
  * @param outputName the view's name, or for dead letters the table's
  * @param parts one per partition of the output's stream
  * @param receiptOffset the offset of the first window's row in {@code window_receipts}
+ * @param skippedCount the acknowledged records of a window that was given up, and otherwise 0
  */
 public record PublishedWindows(
     int outputId,
@@ -21,7 +22,8 @@ public record PublishedWindows(
     long deadLetterCount,
     List<Part> parts,
     long receiptOffset,
-    long publishedMillis) {
+    long publishedMillis,
+    long skippedCount) {
 
   /** Consecutive rows of one partition. The offsets that the chunk stores count from 0. */
   public record Chunk(long baseOffset, int rowCount, long chunkId) {
@@ -100,7 +102,8 @@ public record PublishedWindows(
         0,
         parts,
         receiptOffset,
-        next.publishedMillis);
+        next.publishedMillis,
+        0);
   }
 
   List<Long> listChunkIds() {
@@ -123,13 +126,14 @@ public record PublishedWindows(
         reader.readVarLong(),
         reader.readList(Part::readFrom),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.getVersion() > 8 ? reader.readVarLong() : 0);
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(outputId).writeString(outputName).writeVarLong(startMillis);
     writer.writeVarLong(windowMillis).writeVarLong(windowCount).writeVarLong(acknowledgedCount);
     writer.writeVarLong(deadLetterCount).writeList(parts, Part::writeTo);
-    writer.writeVarLong(receiptOffset).writeVarLong(publishedMillis);
+    writer.writeVarLong(receiptOffset).writeVarLong(publishedMillis).writeVarLong(skippedCount);
   }
 }

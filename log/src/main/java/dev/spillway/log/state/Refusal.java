@@ -18,7 +18,8 @@ public record Refusal(int tableId, Cause cause, String reason, boolean isCluster
     KEYS,
     DISK,
     REPLICATION,
-    PRODUCERS
+    PRODUCERS,
+    LOST_DATA
   }
 
   public static Refusal forOneNode(int tableId, Cause cause, String reason) {

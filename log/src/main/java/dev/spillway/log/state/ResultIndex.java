@@ -159,6 +159,9 @@ public final class ResultIndex {
     }
 
     long startMillis = output.getNextWindowStart();
+    PendingWindow window = output.getPendingWindows().get(startMillis);
+    long skippedCount =
+        isView && window != null && window.isSkipped() ? window.getRecordCount() : 0;
     long lengthMillis = output.getWindowMillis() * runWindowCount;
     long windowCount = isLongGap(startMillis, lengthMillis, runWindowCount) ? 1 : runWindowCount;
     PublishedWindows entry =
@@ -168,11 +171,12 @@ public final class ResultIndex {
             startMillis,
             lengthMillis / windowCount,
             windowCount,
-            acknowledgedCount,
+            acknowledgedCount + skippedCount,
             deadLetterCount,
             parts,
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
-            nowMillis);
+            nowMillis,
+            skippedCount);
     add(entry);
     deadLetterRecordCount += isView ? 0 : deadLetterCount;
     listener.onPublished(streamId, entry);

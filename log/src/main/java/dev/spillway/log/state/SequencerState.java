@@ -205,7 +205,7 @@ public final class SequencerState {
   public boolean isRemovable(Member member) {
     return member.isDraining()
         && !hasUnfinishedUnit(member)
-        && chunks.stream().noneMatch(chunk -> chunk.replicas().contains(member.nodeId()));
+        && !chunks.hasReplicaOn(member.nodeId());
   }
 
   /**
@@ -400,6 +400,7 @@ public final class SequencerState {
         isImportingDeadLetters = false;
         yield true;
       }
+      case Command.SkipWindows(int tableId) -> new LostInput(this).skipWindows(tableId);
       case Command.Barrier() -> true;
       case Command.StartBackup(long backupId) -> chunks.getHolds().startHold(backupId, timeMillis);
       case Command.RenewBackup(long backupId) -> chunks.getHolds().renewHold(backupId, timeMillis);

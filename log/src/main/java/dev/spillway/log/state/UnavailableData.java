@@ -3,9 +3,11 @@ package dev.spillway.log.state;
 import dev.spillway.engine.plan.FunctionDefinition;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -15,35 +17,55 @@ import java.util.stream.Stream;
  * @param contents what those chunks hold, for an operator
  */
 public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String> contents) {
-  /** Node {@code localId} is a listed replica of {@code missingChunkIds}, but lacks them. */
+  /**
+   * Node {@code localId} is a listed replica of {@code missingChunkIds}, but lacks them. While all
+   * data is available, the time does not depend on the number of retained chunks.
+   */
   public static Optional<UnavailableData> find(
-      SequencerState state, int localId, Set<Long> missingChunkIds) {
-    Set<Integer> liveIds = new HashSet<>();
-    state.getMembership().getMembers().stream()
-        .filter(Member::isResponsive)
-        .forEach(member -> liveIds.add(member.nodeId()));
-    if (missingChunkIds.isEmpty()
-        && !state.getChunks().hasUnavailableChunks()
-        && liveIds.size() == state.getMembership().getMembers().size()) {
-      return Optional.empty();
-    }
-    Set<Long> chunkIds = new HashSet<>();
+      SequencerState state, int localId, Stream<Long> missingChunkIds) {
+    Membership membership = state.getMembership();
+    ChunkTable chunks = state.getChunks();
+    int chunkCount = 0;
     Set<Integer> nodeIds = new TreeSet<>();
-    for (ChunkDescriptor chunk : state.getChunks().stream().toList()) {
-      boolean isMissing = missingChunkIds.contains(chunk.chunkId());
-      if (state.getChunks().isUnavailable(chunk.chunkId())
-          || chunk.replicas().stream()
-              .noneMatch(nodeId -> liveIds.contains(nodeId) && !(nodeId == localId && isMissing))) {
-        chunkIds.add(chunk.chunkId());
-        nodeIds.addAll(chunk.replicas());
+    boolean isOnlyReplica = false;
+    boolean hasLostResults = false;
+    for (Map.Entry<ReplicaGroup, Integer> group : chunks.getGroupSizes().entrySet()) {
+      List<Integer> holderIds = listHolderIds(group.getKey().nodeIds(), membership);
+      isOnlyReplica |= holderIds.equals(List.of(localId));
+      if (holderIds.isEmpty()) {
+        chunkCount += group.getValue();
+        nodeIds.addAll(group.getKey().nodeIds());
+        hasLostResults |= !group.getKey().isInput();
       }
     }
-    nodeIds.removeAll(liveIds);
-    return chunkIds.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new UnavailableData(
-                chunkIds.size(), List.copyOf(nodeIds), describeContents(state, chunkIds)));
+    Set<Long> lackingIds = new HashSet<>(chunks.getUnavailableChunkIds());
+    if (isOnlyReplica) {
+      missingChunkIds
+          .flatMap(chunkId -> chunks.find(chunkId).stream())
+          .filter(chunk -> listHolderIds(chunk.replicas(), membership).equals(List.of(localId)))
+          .forEach(chunk -> lackingIds.add(chunk.chunkId()));
+    }
+    for (long chunkId : lackingIds) {
+      List<Integer> replicas = chunks.find(chunkId).orElseThrow().replicas();
+      chunkCount += listHolderIds(replicas, membership).isEmpty() ? 0 : 1;
+      nodeIds.addAll(replicas);
+      hasLostResults |= !ProposalId.hasKind(chunkId, ProposalKind.INPUT);
+    }
+    if (chunkCount == 0) {
+      return Optional.empty();
+    }
+    nodeIds.removeIf(membership::isResponsive);
+    Predicate<Long> isLost =
+        chunkId ->
+            lackingIds.contains(chunkId)
+                || (chunks.contains(chunkId) && chunks.isUnreadable(chunkId, membership));
+    return Optional.of(
+        new UnavailableData(
+            chunkCount, List.copyOf(nodeIds), describeContents(state, isLost, hasLostResults)));
+  }
+
+  private static List<Integer> listHolderIds(List<Integer> replicas, Membership membership) {
+    return replicas.stream().filter(membership::isResponsive).toList();
   }
 
   /** Returns one sentence that names the data and the nodes. */
@@ -54,10 +76,11 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
         .formatted(chunkCount, replicas, String.join(", ", contents));
   }
 
-  private static List<String> describeContents(SequencerState state, Set<Long> chunkIds) {
+  private static List<String> describeContents(
+      SequencerState state, Predicate<Long> isLost, boolean hasLostResults) {
     Set<String> contents = new TreeSet<>();
     for (PendingWindow window : state.getWindows().getPendingWindows()) {
-      if (window.streamChunkIds().anyMatch(chunkIds::contains)) {
+      if (window.streamChunkIds().anyMatch(isLost)) {
         contents.add(
             (window instanceof ViewWindow ? "unpublished windows of " : "unpublished ")
                 + window.getName());
@@ -65,7 +88,7 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
     }
     for (ResultStream stream : state.getResults().getStreams()) {
       for (ResultHistory history : stream.getHistories().values()) {
-        if (history.streamChunkIds().anyMatch(chunkIds::contains)) {
+        if (hasLostResults && history.streamChunkIds().anyMatch(isLost)) {
           contents.add(
               switch (stream.getId()) {
                 case ResultIndex.WINDOW_RECEIPTS -> "published receipts";
@@ -76,7 +99,7 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
       }
     }
     for (FunctionDefinition function : state.getCatalog().functions()) {
-      if (streamJarChunkIds(state, function).anyMatch(chunkIds::contains)) {
+      if (streamJarChunkIds(state, function).anyMatch(isLost)) {
         contents.add("a jar of function " + function.name());
       }
     }

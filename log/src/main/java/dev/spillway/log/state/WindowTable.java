@@ -379,6 +379,23 @@ public final class WindowTable {
     windows.stream().flatMap(PendingWindow::streamIntervals).forEach(this::discard);
   }
 
+  /**
+   * Gives up a closed interval, and with a pane also its window. The window keeps its own slices
+   * until it is published, as any other does.
+   */
+  void skipInterval(PendingInterval interval) {
+    releaseChunks(interval.skip());
+    if (interval instanceof Pane pane) {
+      releaseSlices(pane);
+      skipInterval(pane.getWindow());
+    }
+  }
+
+  /** Discards the results of an interval that still has its input, so that it is merged again. */
+  void restartInterval(PendingInterval interval) {
+    releaseChunks(interval.startGeneration());
+  }
+
   private void discard(PendingInterval interval) {
     releaseSlices(interval);
     releaseChunks(interval.listResultChunks());

@@ -8,6 +8,7 @@ import dev.spillway.log.state.ProposalKind;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -138,7 +139,14 @@ public final class ChunkStore {
       }
       acceptedBytes += size;
     }
-    log.write(chunk, onDurable);
+    log.write(
+        chunk,
+        () -> {
+          if (!isInput(key.chunkId())) {
+            resultCleaner.addWritten(key);
+          }
+          onDurable.run();
+        });
   }
 
   /** The router reads an input chunk once for each table that has batches in it. */
@@ -175,9 +183,27 @@ public final class ChunkStore {
     inputCache.removeIf(isGarbage);
   }
 
-  public void removeResultsIf(LongPredicate isGarbage) {
-    results.removeIf(isGarbage);
-    resultCleaner.resume();
+  /** Notes that the sequencer has deleted a chunk, for {@link #removeReleasedResults}. */
+  public void releaseResult(long chunkId, int checksum) {
+    if (!isInput(chunkId)) {
+      resultCleaner.addReleased(new ChunkKey(chunkId, checksum));
+    }
+  }
+
+  /** Removes at most {@code maxCount} released results, and returns whether more remain. */
+  public boolean removeReleasedResults(int maxCount, LongPredicate isGarbage) {
+    return resultCleaner.removeReleased(maxCount, isGarbage);
+  }
+
+  /** Call once a second. Its time does not depend on the number of stored results. */
+  public void cleanResults(LongPredicate isGarbage, LongPredicate isCommitted) {
+    resultCleaner.step(isGarbage, isCommitted);
+  }
+
+  /** {@code listener} receives the id of each chunk when a read of a copy first fails. */
+  public void setDamageListener(LongConsumer listener) {
+    input.setDamageListener(listener);
+    results.setDamageListener(listener);
   }
 
   private SegmentLog getLog(long chunkId) {

@@ -1,10 +1,13 @@
 package dev.spillway.log.storage;
 
+import dev.spillway.log.state.CursorMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 
 /**
  * The background work on the result segments, one chunk at a time. Streams expire independently, so
@@ -19,15 +22,29 @@ final class SegmentCleaner {
 
   private static final int MIN_STEPS_PER_SCRUB = 30;
 
+  /** A step looks at this many chunks, so a round over 700,000 takes about 6 minutes. */
+  private static final int SCAN_CHUNKS_PER_STEP = 2_048;
+
   private final SegmentLog log;
+  private final CursorMap<ChunkKey, ?>.Cursor garbageScan;
+  private final CursorMap<ChunkKey, ?>.Cursor sparseScan;
+  private final CursorMap<ChunkKey, ?>.Cursor scrubScan;
   private final Deque<ChunkKey> keys = new ArrayDeque<>();
-  private final Deque<ChunkKey> unscrubbedKeys = new ArrayDeque<>();
+
+  /** The chunks that may be garbage. A result that loses to its hedge is never committed. */
+  private final LinkedHashSet<ChunkKey> uncommittedKeys = new LinkedHashSet<>();
+
+  private final Deque<ChunkKey> releasedKeys = new ArrayDeque<>();
   private ChunkKey activeKey = new ChunkKey(0, 0);
   private int scrubStepCount;
+  private boolean isScrubbing;
   private boolean isReading;
 
   SegmentCleaner(SegmentLog log) {
     this.log = log;
+    garbageScan = log.openCursor();
+    sparseScan = log.openCursor();
+    scrubScan = log.openCursor();
   }
 
   /** The newest chunks come first, because a crash can have torn them. */
@@ -37,24 +54,59 @@ final class SegmentCleaner {
         .forEachOrdered(keys::add);
   }
 
-  /** Call once a second, after garbage was removed. It also resumes after a failed write. */
-  void resume() {
+  /** Notes a chunk that has been written, and may or may not commit. */
+  void addWritten(ChunkKey key) {
+    uncommittedKeys.add(key);
+  }
+
+  /** Notes a chunk that the sequencer has deleted. */
+  void addReleased(ChunkKey key) {
+    if (log.getStoredBytes(key) > 0) {
+      releasedKeys.add(key);
+    }
+  }
+
+  /** Removes at most {@code maxCount} released chunks, and returns whether more remain. */
+  boolean removeReleased(int maxCount, LongPredicate isGarbage) {
+    for (int count = 0; count < maxCount && !releasedKeys.isEmpty(); count++) {
+      log.removeIfGarbage(releasedKeys.removeFirst(), isGarbage);
+    }
+    return !releasedKeys.isEmpty();
+  }
+
+  /**
+   * Call once a second. It also resumes after a failed write. The scan for garbage finds what was
+   * deleted without a notice, such as before the start.
+   */
+  void step(LongPredicate isGarbage, LongPredicate isCommitted) {
+    uncommittedKeys.removeIf(
+        key -> isCommitted.test(key.chunkId()) || log.removeIfGarbage(key, isGarbage));
+    var _ =
+        garbageScan.advance(SCAN_CHUNKS_PER_STEP, (key, _) -> log.removeIfGarbage(key, isGarbage));
     if (keys.isEmpty()) {
-      keys.addAll(log.listSparseKeys());
+      var _ =
+          sparseScan.advance(
+              SCAN_CHUNKS_PER_STEP,
+              (key, _) -> {
+                if (log.isInSparseSegment(key)) {
+                  keys.add(key);
+                }
+              });
       addScrubStep();
     }
     processNextChunk();
   }
 
   private void addScrubStep() {
-    if (++scrubStepCount >= MIN_STEPS_PER_SCRUB && unscrubbedKeys.isEmpty()) {
+    if (++scrubStepCount >= MIN_STEPS_PER_SCRUB && !isScrubbing) {
       scrubStepCount = 0;
-      unscrubbedKeys.addAll(log.listKeys());
+      isScrubbing = true;
     }
     long byteCount = 0;
-    while (byteCount < SCRUB_BYTES_PER_STEP && !unscrubbedKeys.isEmpty()) {
-      keys.add(unscrubbedKeys.removeFirst());
-      byteCount += Math.max(MIN_SCRUB_READ_BYTES, log.getStoredBytes(keys.getLast()));
+    while (byteCount < SCRUB_BYTES_PER_STEP && isScrubbing) {
+      isScrubbing = scrubScan.advance(1, (key, _) -> keys.add(key));
+      byteCount +=
+          keys.isEmpty() ? 0 : Math.max(MIN_SCRUB_READ_BYTES, log.getStoredBytes(keys.getLast()));
     }
   }
 

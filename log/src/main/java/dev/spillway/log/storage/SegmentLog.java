@@ -1,6 +1,7 @@
 package dev.spillway.log.storage;
 
 import dev.spillway.log.config.LogEnvironment;
+import dev.spillway.log.state.CursorMap;
 import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.transport.Cancellable;
@@ -9,7 +10,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ final class SegmentLog {
   private final long maxQueuedBytes;
 
   /** A chunk has several copies only from a restart until its next read. */
-  private final Map<ChunkKey, List<Location>> index = new LinkedHashMap<>();
+  private final CursorMap<ChunkKey, List<Location>> index = new CursorMap<>();
 
   /** The indexed copies whose latest read failed, and whether that has been logged. */
   private final Map<Location, Boolean> isLoggedByUnusableCopy = new HashMap<>();
@@ -75,6 +76,7 @@ final class SegmentLog {
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   private final List<Rescan> rescans = new ArrayList<>();
   private @Nullable Segment current;
+  private LongConsumer damageListener = _ -> {};
   private long nextSegmentNumber;
   private long queuedBytes;
   private boolean isWriting;
@@ -193,7 +195,7 @@ final class SegmentLog {
   }
 
   private List<Location> getCopies(ChunkKey key) {
-    return index.getOrDefault(key, List.of());
+    return Objects.requireNonNullElse(index.get(key), List.of());
   }
 
   /** Returns the size of the empty segments. */
@@ -384,6 +386,7 @@ final class SegmentLog {
           location.position(),
           segment.getName(),
           outcome.failure());
+      damageListener.accept(key.chunkId());
       segment.hasFailed = true;
       if (segment.equals(current)) {
         closeCurrent();
@@ -413,8 +416,14 @@ final class SegmentLog {
     return writes.containsKey(key);
   }
 
-  List<ChunkKey> listKeys() {
-    return List.copyOf(index.keySet());
+  /** {@code listener} receives the id of each chunk when a read of a copy first fails. */
+  void setDamageListener(LongConsumer listener) {
+    damageListener = listener;
+  }
+
+  /** Returns a position among the stored chunks. Its visitor needs only the keys. */
+  CursorMap<ChunkKey, ?>.Cursor openCursor() {
+    return index.openCursor();
   }
 
   /** Returns the size of all the chunk's copies. */
@@ -427,27 +436,24 @@ final class SegmentLog {
     return getCopies(key).stream().anyMatch(copy -> isSparse(copy.segment()));
   }
 
-  /** Returns the chunks for which {@link #isInSparseSegment} holds. */
-  List<ChunkKey> listSparseKeys() {
-    return index.entrySet().stream()
-        .filter(entry -> isSparse(entry.getValue().getFirst().segment()))
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
   private boolean isSparse(Segment segment) {
     return !segment.equals(current) && 3 * segment.liveBytes < 2 * segment.writePosition;
   }
 
   void removeIf(LongPredicate isGarbage) {
-    Iterator<Map.Entry<ChunkKey, List<Location>>> entries = index.entrySet().iterator();
-    while (entries.hasNext()) {
-      Map.Entry<ChunkKey, List<Location>> entry = entries.next();
-      if (isGarbage.test(entry.getKey().chunkId())) {
-        entries.remove();
-        entry.getValue().forEach(this::release);
-      }
+    var _ = openCursor().advance(Integer.MAX_VALUE, (key, _) -> removeIfGarbage(key, isGarbage));
+  }
+
+  /** Returns whether the chunk is garbage, whose copies are then released. */
+  boolean removeIfGarbage(ChunkKey key, LongPredicate isGarbage) {
+    if (!isGarbage.test(key.chunkId())) {
+      return false;
     }
+    List<Location> copies = index.remove(key);
+    if (copies != null) {
+      copies.forEach(this::release);
+    }
+    return true;
   }
 
   private void closeCurrent() {

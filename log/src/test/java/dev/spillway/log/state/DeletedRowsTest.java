@@ -62,6 +62,16 @@ class DeletedRowsTest {
         new PublishedWindows.Part(offset, List.of(new PublishedWindows.Chunk(offset, 5, chunkId)));
     stream.add(
         new PublishedWindows(
-            outputId, table, startMillis, 1_000, 1, 5, 5, List.of(part), 0, startMillis + 1_100));
+            outputId,
+            table,
+            startMillis,
+            1_000,
+            1,
+            5,
+            5,
+            List.of(part),
+            0,
+            startMillis + 1_100,
+            0));
   }
 }

@@ -7,7 +7,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,7 @@ class UnavailableDataTest {
 
   @Test
   void listedReplicaThatLacksAChunkIsNoCopy() {
-    assertThat(UnavailableData.find(sequencer.state, 0, Set.of(resultChunkId)))
+    assertThat(UnavailableData.find(sequencer.state, 0, Stream.of(resultChunkId)))
         .contains(new UnavailableData(1, List.of(), List.of("published windows of view2")));
   }
 
@@ -107,6 +107,6 @@ class UnavailableDataTest {
   }
 
   private Optional<UnavailableData> findUnavailableData() {
-    return UnavailableData.find(sequencer.state, 1, Set.of());
+    return UnavailableData.find(sequencer.state, 1, Stream.of());
   }
 }

@@ -1,8 +1,10 @@
 package dev.spillway.server.api;
 
 import dev.spillway.log.state.Deduplication;
+import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.Stall;
 import dev.spillway.log.state.UnavailableData;
@@ -35,7 +37,9 @@ public record ClusterStatus(
     List<TableProducers> producers,
     List<NodeStatus> nodes,
     long replicatedUntilMillis,
-    Optional<UnavailableData> unavailableData) {
+    Optional<UnavailableData> unavailableData,
+    List<DamagedWindow> damagedWindows,
+    PlacementReport placement) {
 
   /**
    * One table.

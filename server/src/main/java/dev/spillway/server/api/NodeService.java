@@ -6,6 +6,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.DiscardedWindows;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.SourcePosition;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
@@ -110,6 +111,9 @@ public interface NodeService {
    */
   CompletableFuture<Boolean> skipRecord(
       ViewDefinition view, int partition, long offset, Precondition precondition);
+
+  /** Gives up the windows of a table that need lost data, and completes with them. */
+  CompletableFuture<List<DamagedWindow>> skipWindows(int tableId, Precondition precondition);
 
   /** Starts the removal of a node. Completes with false if it is unknown or the last one. */
   CompletableFuture<Boolean> drainNode(int nodeId, Precondition precondition);

@@ -54,6 +54,7 @@ public interface ResultStreams {
       long endMillis,
       long acknowledgedCount,
       long deadLetterCount,
+      long skippedCount,
       long rowCount) {}
 
   /** Consecutive windows, empty ones included. */

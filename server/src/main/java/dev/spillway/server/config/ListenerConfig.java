@@ -55,7 +55,8 @@ public record ListenerConfig(
         new NodeAddresses(
             internal,
             configuration.get(KAFKA_ADVERTISED_ADDRESS, new Address(internal.host(), kafkaPort)),
-            configuration.get(HTTP_ADVERTISED_ADDRESS, new Address(internal.host(), httpPort))),
+            configuration.get(HTTP_ADVERTISED_ADDRESS, new Address(internal.host(), httpPort)),
+            configuration.get(Settings.NODE_ZONE, NodeAddresses.NO_ZONE)),
         readTls(configuration),
         Set.copyOf(configuration.get(Settings.ALLOWED_ORIGINS, List.of())));
   }

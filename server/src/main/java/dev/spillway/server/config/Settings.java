@@ -50,6 +50,7 @@ public final class Settings {
       define("node.address", ValueParsers::parseAddress);
   public static final Setting<InetAddress> BIND_HOST =
       define("node.bind-host", ValueParsers::parseLocalHost);
+  public static final Setting<String> NODE_ZONE = define("node.zone", ValueParsers::parseZone);
   public static final Setting<Double> NODE_CORES =
       define("node.cores", createDecimalParser(0.01, 1024));
 

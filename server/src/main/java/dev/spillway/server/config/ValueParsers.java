@@ -77,6 +77,13 @@ final class ValueParsers {
         .replaceFirst("^(?:(http://.*):80|(https://.*):443)$", "$1$2");
   }
 
+  static String parseZone(String text) {
+    require(
+        text.matches("[A-Za-z0-9._:/-]{1,63}"),
+        "1 to 63 letters, digits and characters of '._:/-'");
+    return text;
+  }
+
   static Path parsePath(String text) {
     return Path.of(text).toAbsolutePath().normalize();
   }

@@ -167,6 +167,11 @@ final class RouteTable {
             ADMIN,
             SkipApi.MAX_BODY_BYTES,
             CatalogLookup.retryIfNotFound(node, revisions.guard(new SkipApi(node)::skipRecord))),
+        forPost(
+            "/v1/tables/{name}/skip-windows",
+            ADMIN,
+            MAX_IGNORED_BODY_BYTES,
+            CatalogLookup.retryIfNotFound(node, revisions.guard(new SkipApi(node)::skipWindows))),
         forGet("/v1/timeline", READ, runSerially(new TimelineApi(node)::getTimeline), "limit"),
         forPost("/v1/init", ADMIN, MAX_IGNORED_BODY_BYTES, status::initializeCluster),
         forGet("/v1/activity", READ, runSerially(_ -> activity.getActivity())),

@@ -9,6 +9,8 @@ import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.LostInput;
+import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.SourcePosition;
 import dev.spillway.log.state.Stall;
@@ -41,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Serves the endpoints from the node's log. Construct it before the log starts. */
 final class LogNodeService implements NodeService, LogListener {
@@ -246,6 +249,24 @@ final class LogNodeService implements NodeService, LogListener {
                 found
                     .map(command -> access.submitConditionally(precondition, _ -> command))
                     .orElse(CompletableFuture.completedFuture(false)));
+  }
+
+  @Override
+  public CompletableFuture<List<DamagedWindow>> skipWindows(
+      int tableId, Precondition precondition) {
+    AtomicReference<List<DamagedWindow>> windows = new AtomicReference<>(List.of());
+    return access
+        .submitConditionally(
+            precondition,
+            state -> {
+              windows.set(
+                  new LostInput(state)
+                      .listDamagedWindows().stream()
+                          .filter(window -> window.tableId() == tableId)
+                          .toList());
+              return new Command.SkipWindows(tableId);
+            })
+        .thenApply(isSkipped -> isSkipped ? windows.get() : List.of());
   }
 
   @Override

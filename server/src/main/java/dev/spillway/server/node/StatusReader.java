@@ -5,8 +5,10 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Incarnation;
+import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.ResultStream;
@@ -51,7 +53,9 @@ final class StatusReader {
         readProducers(state, nowMillis),
         nodes,
         log.getReplicatedUntilMillis(),
-        log.findUnavailableData());
+        log.findUnavailableData(),
+        new LostInput(state).listDamagedWindows(),
+        PlacementReport.create(state, log.getVoterIds()));
   }
 
   private static TableStatus readTable(

@@ -378,6 +378,7 @@ public final class LogResultStreams implements ResultStreams {
                     start + entry.windowMillis(),
                     entry.acknowledgedCount(),
                     entry.deadLetterCount(),
+                    entry.skippedCount(),
                     entry.getRowCount()));
   }
 }

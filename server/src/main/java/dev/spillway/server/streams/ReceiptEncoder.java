@@ -1,6 +1,7 @@
 package dev.spillway.server.streams;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.PublishedWindows;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,7 +23,7 @@ final class ReceiptEncoder {
    * would get the node fenced.
    */
   static void loadClasses() {
-    encode(List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0)), 0, 0);
+    encode(List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0, 0)), 0, 0);
   }
 
   /** Returns one batch with the first rows of {@code entries} at or after {@code offset}. */
@@ -49,16 +50,21 @@ final class ReceiptEncoder {
   }
 
   private static byte[] encodeRow(PublishedWindows entry, long startMillis) {
-    return JsonNodeFactory.instance
-        .objectNode()
-        .put("view", entry.outputName())
-        .put("window_start", Instant.ofEpochMilli(startMillis).toString())
-        .put("window_end", Instant.ofEpochMilli(startMillis + entry.windowMillis()).toString())
-        .put("acknowledged_count", entry.acknowledgedCount())
-        .put("processed_count", entry.acknowledgedCount() - entry.deadLetterCount())
-        .put("dead_letter_count", entry.deadLetterCount())
-        .put("row_count", entry.getRowCount())
-        .toString()
-        .getBytes(StandardCharsets.UTF_8);
+    ObjectNode row =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("view", entry.outputName())
+            .put("window_start", Instant.ofEpochMilli(startMillis).toString())
+            .put("window_end", Instant.ofEpochMilli(startMillis + entry.windowMillis()).toString())
+            .put("acknowledged_count", entry.acknowledgedCount())
+            .put(
+                "processed_count",
+                entry.acknowledgedCount() - entry.deadLetterCount() - entry.skippedCount())
+            .put("dead_letter_count", entry.deadLetterCount())
+            .put("row_count", entry.getRowCount());
+    if (entry.skippedCount() > 0) {
+      row.put("skipped_count", entry.skippedCount());
+    }
+    return row.toString().getBytes(StandardCharsets.UTF_8);
   }
 }

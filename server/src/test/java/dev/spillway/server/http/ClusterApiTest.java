@@ -202,6 +202,8 @@ class ClusterApiTest extends EndpointFixture {
                         .path("properties")
                         .propertyStream()
                         .map(Map.Entry::getKey)
+                        // Only a window that was given up has this member.
+                        .filter(name -> !name.equals("skipped"))
                         .toList()));
   }
 }

@@ -13,10 +13,12 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.KeyGroupOwners;
+import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SourcePosition;
 import dev.spillway.log.state.Stall;
@@ -46,6 +48,8 @@ import java.util.function.Supplier;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
 final class FakeNode implements NodeService {
+  private static final DamagedWindow DAMAGED_WINDOW = new DamagedWindow(1, "totals", 1000, 2000, 7);
+
   private final Queue<Runnable> unseenChanges = new ConcurrentLinkedQueue<>();
 
   private static final SqlPlanner PLANNER = new SqlPlanner(FakeNode.class.getClassLoader());
@@ -164,7 +168,9 @@ final class FakeNode implements NodeService {
                             1, "shop", 5, FakeResults.ORIGIN_MILLIS)))),
             List.of(node),
             FakeResults.ORIGIN_MILLIS,
-            Optional.empty()));
+            Optional.empty(),
+            List.of(DAMAGED_WINDOW),
+            new PlacementReport(1, 0, 0, List.of("zone a is down"))));
   }
 
   @Override
@@ -257,6 +263,12 @@ final class FakeNode implements NodeService {
   public CompletableFuture<Optional<InitRefusal>> requestInit() {
     return CompletableFuture.completedFuture(
         Optional.of(new InitRefusal("the cluster exists", false)));
+  }
+
+  @Override
+  public CompletableFuture<List<DamagedWindow>> skipWindows(
+      int tableId, Precondition precondition) {
+    return completedFuture(List.of(DAMAGED_WINDOW));
   }
 
   @Override

@@ -57,7 +57,8 @@ final class FakeResults implements ResultStreams {
   synchronized void publishWindow(List<String> rows) {
     long start = range.endMillis();
 
-    windows.put(start, new StoredWindow(new Window(start, start + 1000, 7, 1, rows.size()), rows));
+    windows.put(
+        start, new StoredWindow(new Window(start, start + 1000, 7, 1, 0, rows.size()), rows));
     range = new WindowRange(range.startMillis(), start + 1000);
     listener.accept(viewId);
   }

@@ -11,6 +11,7 @@ import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.ClusterSettings;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.KeyGroupOwners;
+import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
@@ -383,6 +384,12 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public CompletableFuture<Optional<InitRefusal>> requestInit() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<List<DamagedWindow>> skipWindows(
+        int tableId, Precondition precondition) {
       throw new UnsupportedOperationException();
     }
 

@@ -65,8 +65,18 @@ final class DelayRun implements Checker {
   private final Set<PublishedWindows> publishedWindows = new HashSet<>();
   private final List<Sample> samples = new ArrayList<>();
 
-  /** What a run injects, and into which cluster. */
-  record Setup(NodeFault fault, boolean hitsLeader, long seed, int nodeCount, int recordMicros) {}
+  /** What a run injects, and into which cluster. With zones, the fault hits a whole zone. */
+  record Setup(
+      NodeFault fault,
+      boolean hitsLeader,
+      long seed,
+      int nodeCount,
+      int recordMicros,
+      int zoneCount) {
+    Setup(NodeFault fault, boolean hitsLeader, long seed, int nodeCount, int recordMicros) {
+      this(fault, hitsLeader, seed, nodeCount, recordMicros, 0);
+    }
+  }
 
   /**
    * The figures of an interval.
@@ -106,15 +116,16 @@ final class DelayRun implements Checker {
     simulation =
         new Simulation(
             Scenario.withoutFaults(
-                setup.seed(),
-                Schema.BASIC,
-                NETWORK,
-                setup.nodeCount(),
-                0,
-                1,
-                workers,
-                DataflowConfig.DEFAULT,
-                loadMillis));
+                    setup.seed(),
+                    Schema.BASIC,
+                    NETWORK,
+                    setup.nodeCount(),
+                    0,
+                    1,
+                    workers,
+                    DataflowConfig.DEFAULT,
+                    loadMillis)
+                .withZoneCount(setup.zoneCount()));
     world = simulation.getWorld();
   }
 
@@ -167,7 +178,12 @@ final class DelayRun implements Checker {
     }
     world.runAt(
         faultMillis,
-        () -> setup.fault().inject(world, simulation.getCluster().pickMachine(setup.hitsLeader())));
+        () -> {
+          Cluster cluster = simulation.getCluster();
+          cluster
+              .listZone(cluster.pickMachine(setup.hitsLeader()))
+              .forEach(machine -> setup.fault().inject(world, machine));
+        });
   }
 
   private void takeSample() {

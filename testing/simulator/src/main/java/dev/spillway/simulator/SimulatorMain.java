@@ -76,6 +76,11 @@ public final class SimulatorMain {
           List<Boolean> roles,
       @Option(names = "--nodes", defaultValue = "" + DelayRun.NODE_COUNT) int nodeCount,
       @Option(
+              names = "--zones",
+              defaultValue = "0",
+              description = "With zones, a fault hits a whole zone")
+          int zoneCount,
+      @Option(
               names = "--record-micros",
               defaultValue = "" + DelayRun.RECORD_MICROS,
               description = "The CPU time per record; 100 needs no workers")
@@ -86,7 +91,8 @@ public final class SimulatorMain {
     for (boolean hitsLeader : roles) {
       for (NodeFault fault : faults == null ? List.of(NodeFault.values()) : faults) {
         for (long seed = firstSeed; seed < firstSeed + seedCount; seed++) {
-          setups.add(new DelayRun.Setup(fault, hitsLeader, seed, nodeCount, recordMicros));
+          setups.add(
+              new DelayRun.Setup(fault, hitsLeader, seed, nodeCount, recordMicros, zoneCount));
         }
       }
     }

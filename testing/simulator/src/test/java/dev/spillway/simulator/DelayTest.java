@@ -13,6 +13,7 @@ class DelayTest {
   private static final int SEED_COUNT = 3;
   private static final long MAX_DELAY_MILLIS = 500;
   private static final long MAX_NORMAL_DELAY_MILLIS = 200;
+  private static final long MAX_ZONE_DELAY_MILLIS = 2000;
 
   @Test
   void outageOfTheOnlyNodeShowsInTheDelay() {
@@ -46,6 +47,15 @@ class DelayTest {
                 assertThat(result.faulty().getMaxDelayMillis(DelayRun.REACTION_MILLIS))
                     .as("%s", result)
                     .isLessThanOrEqualTo(MAX_NORMAL_DELAY_MILLIS));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "CUT_OFF"})
+  void faultOfTheLeadersZoneKeepsItsDelayLimit(NodeFault fault) {
+    DelayRun.Result result =
+        DelayRun.run(new DelayRun.Setup(fault, true, 2, 9, DelayRun.RECORD_MICROS, 3), null);
+
+    assertThat(result.faulty().getMaxDelayMillis(0)).isLessThan(MAX_ZONE_DELAY_MILLIS);
   }
 
   private static void runAndCheckLimit(NodeFault fault, boolean hitsLeader) {

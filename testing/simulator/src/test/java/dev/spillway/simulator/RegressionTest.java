@@ -62,7 +62,10 @@ class RegressionTest {
     "301016665, lost messages raised the hedge timeout of chunks to a second",
   })
   void seedPasses(long seed, String defect) {
-    assertThatCode(() -> Simulation.runSeed(seed)).as(defect).doesNotThrowAnyException();
+    Scenario withoutZones = Scenario.fromSeed(seed, Fault.getZoneFaults());
+    assertThatCode(() -> new Simulation(withoutZones).run(null))
+        .as(defect)
+        .doesNotThrowAnyException();
     Scenario original = Scenario.fromSeed(seed, listLaterFaults(seed));
     assertThatCode(() -> new Simulation(original).run(null))
         .as("%s, with the original faults", defect)
@@ -72,6 +75,7 @@ class RegressionTest {
   /** Returns the faults that were added after {@code seed} had been recorded. */
   private static Set<Fault> listLaterFaults(long seed) {
     Set<Fault> faults = EnumSet.of(Fault.EMPTY_TWO_DISKS, Fault.FAIL_READS);
+    faults.addAll(Fault.getZoneFaults());
     if (seed <= LAST_SEED_WITHOUT_PACKET_LOSS) {
       faults.add(Fault.LOSE_PACKETS);
     }

@@ -30,6 +30,7 @@ public final class ManualCluster extends TestCluster {
       new TreeMap<>(Map.of("SPILLWAY_JAVA_OPTS", JAVA_OPTIONS));
   private final List<ProcessHandle> orphans = new ArrayList<>();
   private String internalHost = LOOPBACK_HOST;
+  private List<String> zones = List.of();
   private PartitionProxy proxy;
 
   /** Describes a cluster of {@code seedCount} nodes, and starts nothing. */
@@ -43,6 +44,11 @@ public final class ManualCluster extends TestCluster {
   /** Sets a key of docs/configuration.md for the processes that start from now on. */
   public void setSetting(String key, Object value) {
     settings.put(key, value);
+  }
+
+  /** Sets the zone of each node that starts from now on, by node id. */
+  public void setZones(List<String> zoneByNodeId) {
+    zones = zoneByNodeId;
   }
 
   /** Sets an environment variable for the processes that start from now on. */
@@ -66,17 +72,20 @@ public final class ManualCluster extends TestCluster {
 
   /** Returns without waiting for readiness. A {@code nodeId} past the seeds joins the cluster. */
   public void startNode(int nodeId) throws IOException {
-    startProcess(
-        getNode(nodeId),
-        "node",
-        Map.of(
-            "node.id", nodeId,
-            "node.data-dir", getDataDirectory(nodeId),
-            "node.address", getInternalAddress(nodeId),
-            "kafka.port", getKafkaPort(nodeId),
-            "kafka.advertised-address", LOOPBACK_HOST + ":" + getKafkaPort(nodeId),
-            "http.port", getHttpPort(nodeId),
-            "http.advertised-address", LOOPBACK_HOST + ":" + getHttpPort(nodeId)));
+    Map<String, Object> own =
+        new TreeMap<>(
+            Map.of(
+                "node.id", nodeId,
+                "node.data-dir", getDataDirectory(nodeId),
+                "node.address", getInternalAddress(nodeId),
+                "kafka.port", getKafkaPort(nodeId),
+                "kafka.advertised-address", LOOPBACK_HOST + ":" + getKafkaPort(nodeId),
+                "http.port", getHttpPort(nodeId),
+                "http.advertised-address", LOOPBACK_HOST + ":" + getHttpPort(nodeId)));
+    if (nodeId < zones.size()) {
+      own.put("node.zone", zones.get(nodeId));
+    }
+    startProcess(getNode(nodeId), "node", own);
   }
 
   public void startLauncher() throws IOException {

@@ -10,6 +10,8 @@ import dev.spillway.log.consensus.message.ConsensusMessage.Invitation;
 import dev.spillway.log.consensus.raft.RaftReplica;
 import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.PlacementPolicy;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.PeerChannel;
 import io.microraft.MembershipChangeMode;
@@ -30,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the Raft group at full strength, one change at a time: removes the ids of restarted nodes,
- * replaces voters that stay silent or are leaving, and promotes learners once they have caught up.
- * Each removal of a voter must pass {@link #isRemovalSafe}.
+ * replaces voters that stay silent or are leaving, spreads the votes over the zones, and promotes
+ * learners once they have caught up. Each removal of a voter must pass {@link #isRemovalSafe}.
  *
  * <p>Beside a learner, a group of four or five voters loses none, except for the one of five that
  * is on the learner's node. {@code LogComparison} relies on that.
@@ -42,6 +44,9 @@ final class VoterManager {
   private static final long LEARNER_TIMEOUT_MILLIS = 20_000;
   private static final long MAX_LEARNER_LAG = 32;
 
+  /** A node that failed to become a voter gets no preference for its zone for this long. */
+  private static final long CANDIDATE_BACKOFF_MILLIS = 60_000;
+
   private final LogConfig config;
   private final LogEnvironment environment;
   private final RaftReplica replica;
@@ -49,6 +54,7 @@ final class VoterManager {
   private final NodeSessions sessions;
   private final int term;
   private final Map<VoterId, Long> removalDueMillisById = new HashMap<>();
+  private final Map<Integer, Long> backoffEndMillisByNodeId = new HashMap<>();
   private int invitationCount;
   private @Nullable VoterId invited;
   private long invitedMillis;
@@ -63,7 +69,7 @@ final class VoterManager {
   private boolean isLearnerCaughtUp;
   private boolean isChanging;
   private boolean isSettled;
-  private int settledNodeCount;
+  private Membership settledMembership = Membership.EMPTY;
 
   VoterManager(
       LogConfig config, LogEnvironment environment, RaftReplica replica, NodeSessions sessions) {
@@ -78,7 +84,10 @@ final class VoterManager {
 
   /** Returns whether the last {@link #step} found nothing to change for the present members. */
   boolean isSettled() {
-    return isSettled && settledNodeCount == replica.getState().getMembership().getPermanentCount();
+    Membership membership = replica.getState().getMembership();
+    return isSettled
+        && settledMembership.getPermanentCount() == membership.getPermanentCount()
+        && settledMembership.getPlacement().hasSameZones(membership.getPlacement());
   }
 
   List<Integer> getVoterNodeIds() {
@@ -108,7 +117,7 @@ final class VoterManager {
     List<VoterId> all = VoterId.castAll(members.getMembers());
     removeNonMembers(all);
     removalDueMillisById.keySet().retainAll(all);
-    settledNodeCount = replica.getState().getMembership().getPermanentCount();
+    settledMembership = replica.getState().getMembership();
     isSettled =
         !(advanceReplacement(all)
             || removeStale(all)
@@ -299,6 +308,7 @@ final class VoterManager {
     if (isSilent(learner) || hasDiskFailure(learner.nodeId())) {
       retireLearner(learner);
     } else if (isDraining(learner.nodeId()) || getInvitationAgeMillis() > LEARNER_TIMEOUT_MILLIS) {
+      startBackoff(learner);
       change(learner, MembershipChangeMode.REMOVE_MEMBER);
     } else if (isLearnerCaughtUp) {
       change(learner, MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
@@ -326,10 +336,16 @@ final class VoterManager {
       return false;
     }
     // Failed voters leave first, so a draining one stays until a running node replaces it.
+    List<Integer> fitNodeIds = listFitVoterNodeIds();
     Comparator<VoterId> unfitness =
         Comparator.comparing((VoterId id) -> isSilent(id))
             .thenComparing(id -> hasDiskFailure(id.nodeId()))
             .thenComparing(id -> isDraining(id.nodeId()))
+            .thenComparingInt(
+                id ->
+                    getPlacement().isZoned()
+                        ? getPlacement().countInZone(id.nodeId(), fitNodeIds)
+                        : 0)
             .thenComparing(id -> !isOwn(id));
     VoterId worst = Collections.max(voters, unfitness);
     if (!isRemovalSafe(worst)) {
@@ -345,15 +361,11 @@ final class VoterManager {
 
   private boolean invite(List<VoterId> members) {
     if (invited != null && getInvitationAgeMillis() > REPLACEMENT_TIMEOUT_MILLIS) {
+      startBackoff(invited);
       invited = null;
     }
     if (invited == null) {
-      long fitCount =
-          getVoters().stream()
-              .filter(id -> !isSilent(id) && !hasDiskFailure(id.nodeId()))
-              .filter(id -> !isDraining(id.nodeId()))
-              .count();
-      List<Integer> candidates = fitCount < getTargetCount() ? listCandidates(members) : List.of();
+      List<Integer> candidates = selectCandidates(members);
       if (candidates.isEmpty()) {
         return false;
       }
@@ -374,6 +386,44 @@ final class VoterManager {
           .ifPresent(invitation -> send(id.nodeId(), invitation));
     }
     return true;
+  }
+
+  /**
+   * Returns the nodes to invite: for a missing vote, or for one that moves out of the fullest zone.
+   * {@link #removeSurplus} completes such a move.
+   */
+  private List<Integer> selectCandidates(List<VoterId> members) {
+    PlacementPolicy placement = getPlacement();
+    List<Integer> fitNodeIds = listFitVoterNodeIds();
+    boolean isVoteMissing = fitNodeIds.size() < getTargetCount();
+    if (!placement.isZoned()) {
+      return isVoteMissing ? listCandidates(members) : List.of();
+    }
+    long nowMillis = environment.clock().getMonotonicMillis();
+    backoffEndMillisByNodeId.values().removeIf(endMillis -> endMillis <= nowMillis);
+    List<Integer> preferredIds =
+        listCandidates(members).stream()
+            .filter(nodeId -> !backoffEndMillisByNodeId.containsKey(nodeId))
+            .filter(nodeId -> isVoteMissing || placement.improvesSpread(nodeId, fitNodeIds))
+            .toList();
+    return isVoteMissing && preferredIds.isEmpty()
+        ? listCandidates(members)
+        : placement.filterEmptiestZones(preferredIds, fitNodeIds);
+  }
+
+  private List<Integer> listFitVoterNodeIds() {
+    return getVoterNodeIds().stream()
+        .filter(nodeId -> !isSilent(nodeId) && !hasDiskFailure(nodeId) && !isDraining(nodeId))
+        .toList();
+  }
+
+  private void startBackoff(VoterId id) {
+    backoffEndMillisByNodeId.put(
+        id.nodeId(), environment.clock().getMonotonicMillis() + CANDIDATE_BACKOFF_MILLIS);
+  }
+
+  private PlacementPolicy getPlacement() {
+    return replica.getState().getMembership().getPlacement();
   }
 
   private List<Integer> listCandidates(List<VoterId> members) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.NodeReport;
+import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.server.api.ClusterStatus;
@@ -131,9 +132,22 @@ public final class StatusApi {
     json.putArray("producers")
         .addAll(status.producers().stream().map(StatusApi::describeProducers).toList());
     json.putArray("nodes").addAll(status.nodes().stream().map(StatusApi::describeNode).toList());
+    json.set("placement", describePlacement(status.placement()));
+    json.set(
+        "damaged_windows", SkipApi.describeWindows(status.damagedWindows(), cluster.catalog()));
     return json.set(
         "unavailable_data",
         status.unavailableData().map(StatusApi::describeUnavailableData).orElse(null));
+  }
+
+  private static ObjectNode describePlacement(PlacementReport placement) {
+    ObjectNode json =
+        Json.createObject()
+            .put("under_replicated_chunk_count", placement.underReplicatedChunkCount())
+            .put("single_zone_chunk_count", placement.singleZoneChunkCount())
+            .put("misplaced_chunk_count", placement.misplacedChunkCount());
+    placement.warnings().forEach(json.putArray("warnings")::add);
+    return json;
   }
 
   private static ObjectNode describeUnavailableData(UnavailableData data) {
@@ -192,6 +206,7 @@ public final class StatusApi {
     NodeReport report = status.report();
     return Json.createObject()
         .put("id", member.nodeId())
+        .put("zone", member.getZone().isEmpty() ? null : member.getZone())
         .put("state", getStateName(member))
         .put("since", Json.formatTime(member.sinceMillis()))
         .put("voter", status.isVoter())

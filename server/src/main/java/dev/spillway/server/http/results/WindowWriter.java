@@ -96,13 +96,13 @@ final class WindowWriter {
               .put("view", view.name())
               .put("window_start", Json.formatTime(window.startMillis()))
               .put("window_end", Json.formatTime(window.endMillis()));
-      if (query.scope() != null) {
-        // The counts cover the events of every key.
-        return header;
+      // The counts cover the events of every key.
+      if (query.scope() == null) {
+        header
+            .put("acknowledged_count", window.acknowledgedCount())
+            .put("dead_letter_count", window.deadLetterCount());
       }
-      return header
-          .put("acknowledged_count", window.acknowledgedCount())
-          .put("dead_letter_count", window.deadLetterCount());
+      return window.skippedCount() > 0 ? header.put("skipped", true) : header;
     }
 
     private boolean hasNextPage() {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  */
 final class IsolatedRefusal implements Checker {
   /** The causes for which no table is at fault. */
-  private static final Pattern NODE_CAUSE = Pattern.compile("disk|restarted or left");
+  private static final Pattern NODE_CAUSE = Pattern.compile("disk|restarted or left|only one zone");
 
   private final Schema schema;
 

@@ -84,6 +84,13 @@ public final class Cluster {
             .toList());
   }
 
+  /** Returns the machines in the zone of {@code machine}, or only itself if it has none. */
+  public List<Machine> listZone(Machine machine) {
+    return machine.getZone().isEmpty()
+        ? List.of(machine)
+        : machines.stream().filter(other -> other.getZone().equals(machine.getZone())).toList();
+  }
+
   public int getStartedWorkerCount() {
     return workerHosts.getStartedCount();
   }
@@ -153,7 +160,7 @@ public final class Cluster {
     long retentionMillis = Duration.ofDays(1).toMillis();
     return new LogConfig(
         machine.getNodeId(),
-        new NodeAddresses(address, address, address),
+        new NodeAddresses(address, address, address, machine.getZone()),
         seeds.containsKey(machine.getNodeId()) ? seeds : listJoinAddresses(machine),
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
         world.scenario().timing(),

@@ -1,5 +1,8 @@
 package dev.spillway.simulator.cluster;
 
+import java.util.EnumSet;
+import java.util.Set;
+
 /** The faults and operator actions that {@link FaultInjector} draws from. */
 public enum Fault {
   KILL_NODE,
@@ -35,5 +38,15 @@ public enum Fault {
   ADD_NODE,
   DRAIN_NODE,
   /** Creates or drops a view. */
-  CHANGE_CATALOG
+  CHANGE_CATALOG,
+  /** Cuts all nodes of one zone off from the others. */
+  ISOLATE_ZONE,
+  CUT_ZONE_POWER,
+  /** All nodes of one of three zones lose their power and their disks at the same moment. */
+  EMPTY_ZONE_DISKS;
+
+  /** The faults of the scenarios that have zones. */
+  public static Set<Fault> getZoneFaults() {
+    return EnumSet.of(ISOLATE_ZONE, CUT_ZONE_POWER, EMPTY_ZONE_DISKS);
+  }
 }

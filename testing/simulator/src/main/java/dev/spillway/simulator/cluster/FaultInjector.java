@@ -2,6 +2,7 @@ package dev.spillway.simulator.cluster;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.PlacementReport;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
@@ -14,8 +15,8 @@ import java.util.random.RandomGenerator;
 
 /**
  * Injects random faults inside the fault model. Any number of processes and links may fail at once.
- * At most one disk is old, empty or damaged, or two of five are empty, until the cluster is ready
- * again, and at most one clock is ever far off.
+ * At most one disk is old, empty or damaged, or two of five or those of one of three zones are
+ * empty, until the cluster is ready again, and at most one clock is ever far off.
  */
 public final class FaultInjector {
   private static final int MIN_REDUNDANT_NODE_COUNT = 3;
@@ -117,6 +118,9 @@ public final class FaultInjector {
       case ADD_NODE -> addNode();
       case DRAIN_NODE -> drainNode(machine);
       case CHANGE_CATALOG -> cluster.advanceCatalog(Integer.MAX_VALUE);
+      case ISOLATE_ZONE -> isolateZone(cluster.listZone(machine));
+      case CUT_ZONE_POWER -> cluster.listZone(machine).forEach(this::cutPower);
+      case EMPTY_ZONE_DISKS -> emptyZoneDisks(cluster.listZone(machine));
     }
   }
 
@@ -164,6 +168,18 @@ public final class FaultInjector {
       }
       if (peer.getNodeId() != nodeId && (directions & 2) != 0) {
         world.network().blockLink(peer.getNodeId(), nodeId);
+      }
+    }
+    repairLater(world.network()::healPartitions);
+  }
+
+  private void isolateZone(List<Machine> zone) {
+    for (Machine inside : zone) {
+      for (Machine outside : cluster.getMachines()) {
+        if (!zone.contains(outside)) {
+          world.network().blockLink(inside.getNodeId(), outside.getNodeId());
+          world.network().blockLink(outside.getNodeId(), inside.getNodeId());
+        }
       }
     }
     repairLater(world.network()::healPartitions);
@@ -218,16 +234,35 @@ public final class FaultInjector {
    * failure, which its readiness does not show.
    */
   private void emptyTwoDisks(Machine first) {
-    if (world.scenario().nodeCount() < 5
-        || drainCount > 0
-        || hasFilledDisk
-        || cluster.findUnreadyReason().isPresent()) {
-      return;
+    if (world.scenario().nodeCount() >= 5 && canLoseSeveralDisks()) {
+      List<Machine> machines = cluster.getMachines();
+      emptyDisks(List.of(first, machines.get((machines.indexOf(first) + 1) % machines.size())));
     }
+  }
+
+  /** After an outage, the cluster promises this only once its status shows no shortfall. */
+  private void emptyZoneDisks(List<Machine> zone) {
+    if (world.scenario().zoneCount() == 3
+        && canLoseSeveralDisks()
+        && cluster.listNodes().stream()
+            .map(NodeProcess::getLog)
+            .allMatch(FaultInjector::survivesZoneLoss)) {
+      emptyDisks(zone);
+    }
+  }
+
+  private static boolean survivesZoneLoss(ReplicatedLog log) {
+    return PlacementReport.create(log.getState(), log.getVoterIds()).warnings().stream()
+        .noneMatch(warning -> warning.contains("one zone") || warning.contains("would stop"));
+  }
+
+  private boolean canLoseSeveralDisks() {
+    return drainCount == 0 && !hasFilledDisk && cluster.findUnreadyReason().isEmpty();
+  }
+
+  private void emptyDisks(List<Machine> machines) {
     isDiskRecovering = true;
-    List<Machine> machines = cluster.getMachines();
-    for (Machine machine :
-        List.of(first, machines.get((machines.indexOf(first) + 1) % machines.size()))) {
+    for (Machine machine : machines) {
       world.trace("disk fault takes effect on", machine);
       applyToProcess(machine, SimulatedProcess::cutPower);
       machine.replaceDisk(new SimulatedDisk(random));

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;
@@ -27,6 +28,17 @@ public final class Machine {
 
   public int getNodeId() {
     return nodeId;
+  }
+
+  /** Consecutive nodes share a zone in half of the seeds, and alternate in the others. */
+  public String getZone() {
+    Scenario scenario = world.scenario();
+    if (scenario.zoneCount() == 0) {
+      return NodeAddresses.NO_ZONE;
+    }
+    int index =
+        scenario.seed() % 4 < 2 ? nodeId : nodeId * scenario.zoneCount() / scenario.nodeCount();
+    return "zone-" + index % scenario.zoneCount();
   }
 
   /** Returns the node's process, unless it has exited. It may be paused. */

@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
  *
  * @param network the conditions until the faults heal
  * @param loadMillis how long producers create batches and faults are injected
+ * @param zoneCount the zones that the nodes are assigned to in turn, or 0
  */
 public record Scenario(
     long seed,
@@ -33,7 +34,8 @@ public record Scenario(
     int faultIntervalMillis,
     int loadMillis,
     LogConfig.Timing timing,
-    Schema schema) {
+    Schema schema,
+    int zoneCount) {
   /** Limits of the memory pool: every table is spilled, the larger ones are, or none is. */
   private static final List<Long> SPILL_BYTE_COUNTS = List.of(1_000L, 20_000L, 1L << 30, 1L << 30);
 
@@ -114,10 +116,19 @@ public record Scenario(
         loadMillis,
         loadMillis,
         LogConfig.Timing.DEFAULT,
-        schema);
+        schema,
+        0);
   }
 
   public Scenario withSpillBytes(long byteCount) {
+    return with(dataflow.withSpillBytes(byteCount), zoneCount);
+  }
+
+  public Scenario withZoneCount(int count) {
+    return with(dataflow, count);
+  }
+
+  private Scenario with(DataflowConfig nextDataflow, int nextZoneCount) {
     return new Scenario(
         seed,
         nodeCount,
@@ -127,14 +138,15 @@ public record Scenario(
         workers,
         segmentBytes,
         snapshotInterval,
-        dataflow.withSpillBytes(byteCount),
+        nextDataflow,
         network,
         diskDelay,
         faults,
         faultIntervalMillis,
         loadMillis,
         timing,
-        schema);
+        schema,
+        nextZoneCount);
   }
 
   public static Scenario fromSeed(long seed) {
@@ -148,6 +160,7 @@ public record Scenario(
     Set<Fault> faults =
         EnumSet.complementOf(
             EnumSet.of(Fault.EMPTY_TWO_DISKS, Fault.FAIL_READS, Fault.LOSE_PACKETS));
+    faults.removeAll(Fault.getZoneFaults());
     double faultShare = pick(random, List.of(0.2, 0.5, 1.0));
     faults.removeIf(_ -> random.nextDouble() > faultShare);
     if (faults.contains(Fault.EMPTY_DISK)) {
@@ -159,10 +172,18 @@ public record Scenario(
     if (faults.contains(Fault.PARTITION)) {
       faults.add(Fault.LOSE_PACKETS);
     }
+    int zoneCount =
+        nodeCount < 3 || excludedFaults.containsAll(Fault.getZoneFaults())
+            ? 0
+            : pick(new SplittableRandom(~seed + 2).split(), List.of(0, 0, 0, 0, 0, 2, 3, 3));
+    if (zoneCount > 0) {
+      faults.addAll(Fault.getZoneFaults());
+    }
     faults.removeAll(excludedFaults);
     return new Scenario(
         seed,
-        nodeCount,
+        // Only a zone of three nodes can hold all copies of a chunk.
+        zoneCount == 3 && nodeCount >= 6 ? nodeCount + 1 : nodeCount,
         pick(random, List.of(1, 3, nodeCount)),
         random.nextInt(2, 5),
         pick(random, List.of(40, 100, 400)),
@@ -190,7 +211,8 @@ public record Scenario(
         pick(random, List.of(150, 500, 1500)),
         random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
         pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)),
-        pickSchema(seed));
+        pickSchema(seed),
+        zoneCount);
   }
 
   static <T> T pick(RandomGenerator random, List<T> choices) {

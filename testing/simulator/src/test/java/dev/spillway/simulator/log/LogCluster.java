@@ -67,6 +67,9 @@ final class LogCluster {
   /** The host of each node whose host id is not its node id. */
   final Map<Integer, Integer> hostIds = new TreeMap<>();
 
+  /** The zone with which each node starts next, if any. */
+  final Map<Integer, String> zones = new TreeMap<>();
+
   UnaryOperator<Disk> raftDiskDecorator = UnaryOperator.identity();
   SoleNodePolicy soleNodePolicy = SoleNodePolicy.FOLLOW_SEEDS;
   boolean isAutoInitEnabled;
@@ -135,7 +138,8 @@ final class LogCluster {
         new ReplicatedLog(
             new LogConfig(
                 nodeId,
-                new NodeAddresses(address, address, address),
+                new NodeAddresses(
+                    address, address, address, zones.getOrDefault(nodeId, NodeAddresses.NO_ZONE)),
                 seeds,
                 ClusterSettings.forNodeCount(seeds.size()),
                 LogConfig.Timing.DEFAULT,

@@ -52,7 +52,7 @@ class ResultSegmentTest {
     writeChunks();
     long usedBytes = disk.getUsedBytes();
 
-    store.removeResultsIf(ResultSegmentTest::isGarbage);
+    store.cleanResults(ResultSegmentTest::isGarbage, _ -> true);
     runForMillis(5_000);
 
     // Up to 24 empty segments are kept for reuse.
@@ -65,12 +65,12 @@ class ResultSegmentTest {
   void aPowerLossDuringAMoveLosesNoChunk(int operationCount) throws IOException {
     writeChunks();
     disk.cutPowerAfterOperations(operationCount);
-    store.removeResultsIf(ResultSegmentTest::isGarbage);
+    store.cleanResults(ResultSegmentTest::isGarbage, _ -> true);
     runForMillis(5_000);
     assertThat(process.isAlive()).isFalse();
 
     startStore();
-    store.removeResultsIf(ResultSegmentTest::isGarbage);
+    store.cleanResults(ResultSegmentTest::isGarbage, _ -> true);
     runForMillis(5_000);
 
     assertRetainedChunksAreReadable();
@@ -83,7 +83,7 @@ class ResultSegmentTest {
     disk.flipBit();
 
     startStore();
-    store.removeResultsIf(_ -> false);
+    store.cleanResults(_ -> false, _ -> true);
     runForMillis(5_000);
 
     assertThat(chunks).filteredOn(chunk -> !isStored(chunk)).hasSize(1);
@@ -135,7 +135,7 @@ class ResultSegmentTest {
     disk.flipBit(FIRST_SEGMENT, 100);
 
     for (int second = 0; second < 60; second++) {
-      store.removeResultsIf(_ -> false);
+      store.cleanResults(_ -> false, _ -> true);
       runForMillis(1_000);
     }
 
@@ -176,7 +176,7 @@ class ResultSegmentTest {
     long freeBytes = (long) freeSegmentCount * SEGMENT_BYTES;
     disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
 
-    store.removeResultsIf(chunkId -> ProposalId.getCounter(chunkId) <= 60);
+    store.cleanResults(chunkId -> ProposalId.getCounter(chunkId) <= 60, _ -> true);
     runForMillis(1_000);
 
     assertThat(store.isFull()).isFalse();
@@ -191,7 +191,7 @@ class ResultSegmentTest {
     runForMillis(1_000);
     assertThat(store.isFull()).isTrue();
 
-    store.removeResultsIf(chunkId -> ProposalId.getCounter(chunkId) <= 60);
+    store.cleanResults(chunkId -> ProposalId.getCounter(chunkId) <= 60, _ -> true);
     runForMillis(1_000);
 
     assertThat(store.isFull()).isFalse();

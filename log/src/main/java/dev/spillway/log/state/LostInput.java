@@ -1,0 +1,121 @@
+package dev.spillway.log.state;
+
+import dev.spillway.engine.plan.TableDefinition;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds the unpublished windows that need a chunk which no responsive node can read. Their table's
+ * input is refused, because it could not be published either, until the chunk returns or an
+ * operator skips those windows.
+ *
+ * <p>The invariant: a window is published either with all its records or, as skipped, with no rows.
+ * For example, all replicas of a chunk from 12:00:03 are lost. A skip gives up 12:00:03 of a view
+ * with windows of a second, and 12:00:00 to 12:00:10 of one with windows of ten seconds. The
+ * windows before and after them are published as usual.
+ */
+public record LostInput(SequencerState state) {
+  /** What an interval needs in order to complete. */
+  private enum Damage {
+    NONE,
+    /** Only results are unreadable, and their input is not, so they can be computed again. */
+    RESULTS,
+    INPUT
+  }
+
+  /**
+   * An unpublished window that cannot be computed.
+   *
+   * @param outputName the view's name, or {@code dead letters of} the table's
+   */
+  public record DamagedWindow(
+      int tableId, String outputName, long startMillis, long endMillis, long recordCount) {}
+
+  /** Returns the windows that {@link Command.SkipWindows} would give up now. */
+  public List<DamagedWindow> listDamagedWindows() {
+    return streamClosedIntervals()
+        .filter(interval -> findDamage(interval) == Damage.INPUT)
+        .map(PendingInterval::getWindow)
+        .distinct()
+        .map(
+            window ->
+                new DamagedWindow(
+                    window.tableId(),
+                    window.getName(),
+                    window.startMillis(),
+                    window.endMillis(),
+                    window.getRecordCount()))
+        .toList();
+  }
+
+  /** Returns why the input of {@code table} must be refused. */
+  public Optional<Refusal> findRefusal(TableDefinition table) {
+    return streamClosedIntervals()
+        .filter(interval -> interval.getWindow().tableId() == table.id())
+        .filter(interval -> findDamage(interval) == Damage.INPUT)
+        .findFirst()
+        .map(
+            _ ->
+                Refusal.forOneNode(
+                    table.id(),
+                    Refusal.Cause.LOST_DATA,
+                    "table %s: unpublished windows need data that no running node has; start its replicas, or give up those windows with: spillway skip windows %s"
+                        .formatted(table.name(), table.name())));
+  }
+
+  /** Applies {@link Command.SkipWindows}, and returns whether it has skipped any window. */
+  boolean skipWindows(int tableId) {
+    boolean hasSkipped = false;
+    for (PendingInterval interval : streamClosedIntervals().toList()) {
+      Damage damage =
+          interval.getWindow().tableId() == tableId ? findDamage(interval) : Damage.NONE;
+      if (damage == Damage.INPUT) {
+        state.getWindows().skipInterval(interval);
+        hasSkipped = true;
+      } else if (damage == Damage.RESULTS) {
+        state.getWindows().restartInterval(interval);
+      }
+    }
+    return hasSkipped;
+  }
+
+  /** Returns nothing while every chunk is readable, so that a healthy cluster walks no window. */
+  private Stream<PendingInterval> streamClosedIntervals() {
+    return state.getChunks().hasUnreadableChunks(state.getMembership())
+        ? state.getWindows().getPendingWindows().stream()
+            .flatMap(PendingWindow::streamIntervals)
+            .filter(interval -> interval.endMillis() <= state.getTimeMillis())
+        : Stream.empty();
+  }
+
+  private Damage findDamage(PendingInterval interval) {
+    boolean lacksResult = hasUnreadableResult(interval);
+    if (interval instanceof Pane pane && pane.isComplete()) {
+      // The pane has replaced its input, and matters until its window has a readable result.
+      PendingWindow window = pane.getWindow();
+      return lacksResult && (!window.isComplete() || hasUnreadableResult(window))
+          ? Damage.INPUT
+          : Damage.NONE;
+    }
+    if (interval.isComplete() && !lacksResult) {
+      return Damage.NONE;
+    }
+    boolean lacksInput =
+        interval.getSlices().stream()
+            .flatMap(slice -> slice.listChunks().stream())
+            .anyMatch(chunk -> isUnreadable(chunk.chunkId()));
+    return lacksInput ? Damage.INPUT : lacksResult ? Damage.RESULTS : Damage.NONE;
+  }
+
+  private boolean hasUnreadableResult(PendingInterval interval) {
+    return interval.getResults().getCommitted().values().stream()
+        .flatMap(List::stream)
+        .flatMap(result -> result.chunk().stream())
+        .anyMatch(chunk -> isUnreadable(chunk.chunkId()));
+  }
+
+  private boolean isUnreadable(long chunkId) {
+    return state.getChunks().isUnreadable(chunkId, state.getMembership());
+  }
+}
