@@ -185,6 +185,7 @@ final class FeedFollower {
         // An election should not wait for handshakes.
         environment.network().connect(member.nodeId(), PeerChannel.CONSENSUS);
         environment.network().connect(member.nodeId(), PeerChannel.SEQUENCER);
+        environment.network().connect(member.nodeId(), PeerChannel.PROPOSALS);
       }
     }
     Member own = findOwnMember().orElse(null);

@@ -247,7 +247,8 @@ final class LeaderLink {
       lastCatchUpRequestMillis = lastSendMillis;
     }
     if (hasLeader) {
-      network.send(leaderId, PeerChannel.CONSENSUS, heartbeat);
+      PeerChannel channel = proposals.isEmpty() ? PeerChannel.CONSENSUS : PeerChannel.PROPOSALS;
+      network.send(leaderId, channel, heartbeat);
     } else {
       network.broadcast(PeerChannel.CONSENSUS, heartbeat);
     }

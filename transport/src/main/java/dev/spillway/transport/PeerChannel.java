@@ -2,7 +2,7 @@ package dev.spillway.transport;
 
 /** A class of traffic between nodes. Channels do not queue behind each other. */
 public enum PeerChannel {
-  /** Everything that the consensus thread receives: Raft, proposals and heartbeats. */
+  /** Raft, and the heartbeats that carry no proposals. */
   CONSENSUS,
   /** Committed sequencer entries. */
   SEQUENCER,
@@ -11,5 +11,19 @@ public enum PeerChannel {
   /** Contributions to key group owners. */
   EXCHANGE,
   /** Snapshots of the sequencer's state for backups. */
-  BACKUP
+  BACKUP,
+  /** The heartbeats that carry proposals to the leader. */
+  PROPOSALS;
+
+  /**
+   * Returns the channel whose listener runs on the thread that sends most messages of this one. The
+   * leader's consensus loop feeds the nodes' main loops, and those propose to it.
+   */
+  public PeerChannel getSenderChannel() {
+    return switch (this) {
+      case SEQUENCER -> CONSENSUS;
+      case PROPOSALS -> SEQUENCER;
+      default -> this;
+    };
+  }
 }

@@ -112,6 +112,9 @@ public final class Consensus implements PeerListener {
     setStoredLog(stored);
     lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
+    // Only the end of a connection of Raft starts an election.
+    PeerListener proposals = (senderId, message) -> onMessage(senderId, message);
+    environment.network().listen(PeerChannel.PROPOSALS, environment.consensusLoop(), proposals);
     environment.consensusLoop().repeat(TICK_MILLIS, this::tick);
     isStarted = true;
   }

@@ -17,8 +17,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * One TCP connection per peer, direction and channel. If a channel's listener runs on an event
- * loop, that loop also serves the channel's sockets, so a message crosses no thread boundary.
+ * One TCP connection per peer, direction and channel. The event loop of a channel's listener serves
+ * its incoming sockets, and that of {@link PeerChannel#getSenderChannel} its outgoing ones, so a
+ * message crosses no thread boundary.
  */
 final class NettyPeerNetwork implements PeerNetwork {
   private static final long ADDRESS_LINK_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -101,7 +102,7 @@ final class NettyPeerNetwork implements PeerNetwork {
   }
 
   private PeerLink createLink(int nodeId, PeerChannel channel, Supplier<Address> address) {
-    PeerInbox inbox = inboxes.get(channel);
+    PeerInbox inbox = inboxes.get(channel.getSenderChannel());
     return new PeerLink(
         inbox == null ? mainLoop : inbox.getLoop(),
         connector,

@@ -47,8 +47,8 @@ final class PeerLink implements Session {
   /** Returns false if the message was dropped because the queue is full. Thread-safe. */
   boolean send(ByteBuffer... parts) {
     boolean isQueued = queue.offer(parts);
-    // The consensus loop blocks on fsync right after sending, and its messages must not wait.
-    if (hello.channel() == PeerChannel.CONSENSUS && getEventLoop().inEventLoop()) {
+    // The loop's next task is often a sync or a merge, during which the peer can already work.
+    if (getEventLoop().inEventLoop()) {
       flush();
       sampleRetransmissions();
     }
@@ -61,7 +61,8 @@ final class PeerLink implements Session {
   }
 
   private void sampleRetransmissions() {
-    if (channel instanceof EpollSocketChannel socket
+    if (hello.channel() == PeerChannel.CONSENSUS
+        && channel instanceof EpollSocketChannel socket
         && socket.isActive()
         && ++unsampledMessageCount == MESSAGES_PER_SAMPLE) {
       long retransmissionCount = socket.tcpInfo().totalRetrans();

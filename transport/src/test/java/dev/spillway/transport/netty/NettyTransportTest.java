@@ -12,6 +12,7 @@ import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
 import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
+import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -86,6 +89,40 @@ class NettyTransportTest {
         assertThat(received.threadName).startsWith(TestNode.getThreadName(channel));
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEQUENCER", "PROPOSALS", "CHUNKS"})
+  void sendsWhileBothLoopsAreBlocked(PeerChannel channel) throws Exception {
+    TestNode sender = new TestNode(0, findFreeAddress());
+    TestNode receiver = new TestNode(1, findFreeAddress());
+    sender.network.setAddress(1, receiver.address);
+    sender.network.send(1, channel, encodeText("connect"));
+    receiver.messages.take();
+    List<Scheduler> loops = List.of(sender.transport.getMainLoop(), sender.secondLoop);
+    int sendingIndex = channel == PeerChannel.SEQUENCER ? 1 : 0;
+    CompletableFuture<Void> blocked = new CompletableFuture<>();
+    CompletableFuture<Void> received = new CompletableFuture<>();
+
+    loops
+        .get(1 - sendingIndex)
+        .execute(
+            () -> {
+              blocked.complete(null);
+              received.join();
+            });
+    blocked.join();
+    loops
+        .get(sendingIndex)
+        .execute(
+            () -> {
+              sender.network.send(1, channel, encodeText("urgent"));
+              received.join();
+            });
+    Received message = receiver.messages.poll(10, TimeUnit.SECONDS);
+    received.complete(null);
+
+    assertThat(message).extracting(Received::message).isEqualTo(encodeText("urgent"));
   }
 
   @Test
@@ -322,6 +359,7 @@ class NettyTransportTest {
     final BlockingQueue<Integer> disconnectedNodeIds = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> exitedNodeIds = new LinkedBlockingQueue<>();
     final BlockingQueue<Connection> workerConnections = new LinkedBlockingQueue<>();
+    final Scheduler secondLoop;
     final Recorder workers = new Recorder();
     final Recorder launchers = new Recorder();
 
@@ -336,7 +374,9 @@ class NettyTransportTest {
       ExecutorScheduler thread = ExecutorScheduler.startThread("plain", errors::add);
       resources.add(thread.getExecutor());
       network = transport.getPeerNetwork();
-      network.listen(PeerChannel.CONSENSUS, transport.startLoop("second-loop"), this);
+      secondLoop = transport.startLoop("second-loop");
+      network.listen(PeerChannel.CONSENSUS, secondLoop, this);
+      network.listen(PeerChannel.PROPOSALS, secondLoop, this);
       network.listen(PeerChannel.SEQUENCER, transport.getMainLoop(), this);
       network.listen(PeerChannel.CHUNKS, transport.getMainLoop(), this);
       network.listen(PeerChannel.BACKUP, transport.getMainLoop(), this);
@@ -351,7 +391,7 @@ class NettyTransportTest {
 
     static String getThreadName(PeerChannel channel) {
       return switch (channel) {
-        case CONSENSUS -> "second-loop";
+        case CONSENSUS, PROPOSALS -> "second-loop";
         case EXCHANGE -> "plain";
         default -> "main-loop";
       };

@@ -154,8 +154,9 @@ final class EntryFeed {
           .forEach(relayedIds::add);
     }
     for (NodeSession session : sessions.getAll()) {
-      if (Collections.binarySearch(relayedIds, session.getNodeId()) < 0
-          && session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS) {
+      if (session.getNodeId() != config.nodeId()
+          && Collections.binarySearch(relayedIds, session.getNodeId()) < 0
+          && isSubscribed(session)) {
         send(session.getNodeId(), message);
       }
     }
@@ -171,6 +172,14 @@ final class EntryFeed {
           .subList(0, RELAYS_PER_GROUP)
           .forEach(relayId -> envelope.send(environment.network(), relayId));
     }
+    // This comes last, because the main loop that it wakes can take the core from this thread.
+    if (isSubscribed(sessions.get(config.nodeId()))) {
+      send(config.nodeId(), message);
+    }
+  }
+
+  private static boolean isSubscribed(NodeSession session) {
+    return session.getSilenceMillis() <= SUBSCRIPTION_TIMEOUT_MILLIS;
   }
 
   private void send(int nodeId, ByteBuffer message) {
