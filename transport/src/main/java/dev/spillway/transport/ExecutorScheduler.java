@@ -16,6 +16,9 @@ import java.util.function.Consumer;
 public final class ExecutorScheduler implements Scheduler {
   private static final long IDLE_TIMEOUT_MINUTES = 10;
 
+  /** Windows end at whole seconds, and their results must not wait for all periodic tasks. */
+  private static final long TICK_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ScheduledExecutorService executor;
   private final Consumer<Throwable> errorHandler;
 
@@ -64,13 +67,14 @@ public final class ExecutorScheduler implements Scheduler {
   }
 
   /**
-   * Ticks at multiples of the interval on the wall clock, so that periodic tasks share a wake-up.
+   * Ticks {@link #TICK_LEAD_NANOS} before the multiples of the interval on the wall clock, so that
+   * periodic tasks share a wake-up.
    */
   @Override
   public void scheduleTick(long intervalMillis, Runnable task) {
     long intervalNanos = TimeUnit.MILLISECONDS.toNanos(intervalMillis);
     long wallNanos = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
-    schedule(intervalNanos - Math.floorMod(wallNanos, intervalNanos), task);
+    schedule(intervalNanos - Math.floorMod(wallNanos + TICK_LEAD_NANOS, intervalNanos), task);
   }
 
   /** Runs {@code task} at once. The caller must be on this scheduler's thread. */
