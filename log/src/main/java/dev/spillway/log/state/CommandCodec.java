@@ -12,6 +12,8 @@ import java.util.Optional;
 
 /** The encoding of {@link Command}: a tag and the fields. Its version is the enclosing entry's. */
 final class CommandCodec {
+  static final int COMMIT_RESULT_TAG = 8;
+
   private CommandCodec() {}
 
   static void write(Command command, WireWriter writer) {
@@ -45,7 +47,7 @@ final class CommandCodec {
         writer.writeList(batches, BatchDescriptor::writeTo).writeVarLong(catalogVersion);
       }
       case Command.CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) -> {
-        header.writeTo(writer.writeByte(8));
+        header.writeTo(writer.writeByte(COMMIT_RESULT_TAG));
         writer.writeOptional(chunk, ChunkDescriptor::writeTo);
       }
       case Command.MarkUnavailable(List<Long> chunkIds) ->
@@ -163,7 +165,7 @@ final class CommandCodec {
               ChunkDescriptor.readFrom(reader),
               reader.readList(BatchDescriptor::readFrom),
               reader.getVersion() < 5 ? Long.MAX_VALUE : reader.readVarLong());
-      case 8 ->
+      case COMMIT_RESULT_TAG ->
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
       case 73 -> new Command.SkipWindows(reader.readVarInt());

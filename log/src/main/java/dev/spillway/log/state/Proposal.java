@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * An encoded {@link Command} under its {@link ProposalId}. It takes effect only if its incarnation
@@ -17,6 +18,14 @@ public record Proposal(long id, ByteBuffer command) {
 
   public Command decodeCommand(int entryVersion) {
     return new WireReader(command).readWithVersion(entryVersion, CommandCodec::read);
+  }
+
+  /** Returns the header if this release's proposal is a result. It decodes no other command. */
+  public Optional<ResultHeader> findResultHeader() {
+    WireReader reader = new WireReader(command);
+    return reader.readByte() == CommandCodec.COMMIT_RESULT_TAG
+        ? Optional.of(reader.readWithVersion(SequencerEntry.VERSION, ResultHeader::readFrom))
+        : Optional.empty();
   }
 
   public static Proposal readFrom(WireReader reader) {

@@ -26,8 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Packs proposals into timestamped Raft entries. Input waits for the entry in flight, so its
- * batches grow with the commit latency. Other proposals, and the entry at each window boundary, do
- * not.
+ * batches grow with the commit latency. So does a result that completes no window. Other proposals,
+ * and the entry at each window boundary, do not.
  */
 final class EntryAppender {
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryAppender.class);
@@ -46,11 +46,17 @@ final class EntryAppender {
   private final int seedCount;
   private final InputRound round;
   private final ClusterClock clusterClock;
+  private final long maxResultWaitNanos;
+  private final ProposedResults results = new ProposedResults();
   private final ArrayDeque<Proposal> queue = new ArrayDeque<>();
   private final EntryByteBudget byteBudget = new EntryByteBudget();
   private @Nullable VoterId successor;
   private boolean isCampaignRequested;
   private boolean hasUrgentProposal;
+
+  /** When the queued results and reports are due, if no entry of input has taken them by then. */
+  private OptionalLong deadlineNanos = OptionalLong.empty();
+
   private int inFlightCount;
   private long lastTimeMillis;
   private long lastAppendNanos;
@@ -65,10 +71,12 @@ final class EntryAppender {
     this.replica = replica;
     this.sessions = sessions;
     term = replica.getTerm();
+    long entryIntervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis());
     round =
         new InputRound(
-            TimeUnit.MILLISECONDS.toNanos(config.timing().entryIntervalMillis()),
+            entryIntervalNanos,
             TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
+    maxResultWaitNanos = 2 * entryIntervalNanos;
     seedCount = config.seeds().size();
     long termStartNanos = environment.clock().getMonotonicNanos();
     clusterClock = new ClusterClock(replica.getState().getTimeMillis(), termStartNanos);
@@ -83,15 +91,30 @@ final class EntryAppender {
     if (ProposalId.getKind(proposal.id()) == ProposalKind.INPUT) {
       round.addProposal(
           ProposalId.getIncarnation(proposal.id()), environment.clock().getMonotonicNanos());
-    } else {
+    } else if (proposal.findResultHeader()
+        .map(header -> results.addChunk(header, replica.getState().getWindows()))
+        .orElse(true)) {
       hasUrgentProposal = true;
+    } else {
+      limitWait(maxResultWaitNanos);
+    }
+  }
+
+  private void limitWait(long waitNanos) {
+    long dueNanos = environment.clock().getMonotonicNanos() + waitNanos;
+    if (deadlineNanos.isEmpty() || dueNanos - deadlineNanos.getAsLong() < 0) {
+      deadlineNanos = OptionalLong.of(dueNanos);
     }
   }
 
   void add(Command command) {
     queue.add(Proposal.create(ProposalId.LEADER, command));
     // Reports are frequent, and can share the next entry of input.
-    hasUrgentProposal |= !(command instanceof Command.Report);
+    if (command instanceof Command.Report) {
+      limitWait(0);
+    } else {
+      hasUrgentProposal = true;
+    }
   }
 
   /**
@@ -205,7 +228,10 @@ final class EntryAppender {
     if (queue.isEmpty()) {
       return Math.min(boundaryNanos, lastAppendNanos + MAX_IDLE_NANOS - nowNanos);
     }
-    return Math.min(boundaryNanos, round.getWaitNanos(nowNanos));
+    // An open round takes the other proposals along.
+    return Math.min(
+        boundaryNanos,
+        round.isOpen() ? round.getWaitNanos(nowNanos) : deadlineNanos.orElse(nowNanos) - nowNanos);
   }
 
   private void setTimer(long nowNanos, long waitNanos) {
@@ -235,6 +261,7 @@ final class EntryAppender {
       byteCount += proposals.getLast().command().remaining();
     }
     hasUrgentProposal = !queue.isEmpty();
+    deadlineNanos = OptionalLong.empty();
     round.close();
     if (inFlightCount++ > 0) {
       MicroRaftInternals.allowOverlappingRequests(replica.getNode());
@@ -247,13 +274,15 @@ final class EntryAppender {
         replica
             .getNode()
             .replicate(entry)
-            .whenCompleteAsync((_, failure) -> finish(failure), environment.consensusLoop());
+            .whenCompleteAsync((_, failure) -> finish(proposals, failure), environment.consensusLoop());
   }
 
-  private void finish(@Nullable Throwable failure) {
+  private void finish(List<Proposal> proposals, @Nullable Throwable failure) {
     inFlightCount--;
+    proposals.forEach(proposal -> proposal.findResultHeader().ifPresent(results::removeChunk));
     if (failure != null) {
       queue.clear();
+      results.clear();
       hasUrgentProposal = false;
       lastTimeMillis = 0;
       round.close();

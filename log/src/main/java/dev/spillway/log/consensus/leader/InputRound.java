@@ -34,6 +34,11 @@ final class InputRound {
     missingIncarnations.remove(incarnation);
   }
 
+  /** Returns whether input is queued. */
+  boolean isOpen() {
+    return isOpen;
+  }
+
   /** Returns how much longer the queued proposals wait; they are due at 0 or less. */
   long getWaitNanos(long nowNanos) {
     return missingIncarnations.isEmpty() ? 0 : deadlineNanos - nowNanos;
