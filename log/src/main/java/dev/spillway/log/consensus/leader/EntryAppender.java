@@ -75,7 +75,7 @@ final class EntryAppender {
     round =
         new InputRound(
             entryIntervalNanos,
-            TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()) * 3 / 2);
+            TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis()));
     maxResultWaitNanos = 2 * entryIntervalNanos;
     seedCount = config.seeds().size();
     long termStartNanos = environment.clock().getMonotonicNanos();

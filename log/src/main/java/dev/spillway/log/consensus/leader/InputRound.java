@@ -7,31 +7,53 @@ import java.util.Set;
 
 /**
  * Decides when queued input proposals are appended. Busy nodes propose at the same moment, so the
- * entry waits for every incarnation that proposed recently, up to a limit.
+ * entry waits for the incarnations that proposed in the previous round, up to a limit. The last
+ * quarter of them gets only a short time more, because those nodes are often stalled or idle.
  */
 final class InputRound {
+  private static final int STRAGGLER_DIVISOR = 4;
+
+  /** Stragglers are awaited for this part of the longest wait. */
+  private static final int STRAGGLER_WAIT_DIVISOR = 5;
+
   private final long maxWaitNanos;
-  private final long recentNanos;
+  private final long chunkIntervalNanos;
   private final Map<Integer, Long> lastProposalNanos = new HashMap<>();
   private final Set<Integer> missingIncarnations = new HashSet<>();
   private boolean isOpen;
   private long deadlineNanos;
+  private int maxStragglerCount;
 
-  /** An incarnation is awaited if it has proposed within {@code recentNanos}. */
-  InputRound(long maxWaitNanos, long recentNanos) {
+  InputRound(long maxWaitNanos, long chunkIntervalNanos) {
     this.maxWaitNanos = maxWaitNanos;
-    this.recentNanos = recentNanos;
+    this.chunkIntervalNanos = chunkIntervalNanos;
   }
 
   void addProposal(int incarnation, long nowNanos) {
     if (!isOpen) {
-      isOpen = true;
-      deadlineNanos = nowNanos + maxWaitNanos;
-      lastProposalNanos.values().removeIf(nanos -> nowNanos - nanos > recentNanos);
-      missingIncarnations.addAll(lastProposalNanos.keySet());
+      open(nowNanos);
     }
     lastProposalNanos.put(incarnation, nowNanos);
     missingIncarnations.remove(incarnation);
+    long stragglerDeadlineNanos = nowNanos + maxWaitNanos / STRAGGLER_WAIT_DIVISOR;
+    if (missingIncarnations.size() <= maxStragglerCount
+        && stragglerDeadlineNanos - deadlineNanos < 0) {
+      deadlineNanos = stragglerDeadlineNanos;
+    }
+  }
+
+  /** A straggler waits for no node that has just proposed, and so will not do so again soon. */
+  private void open(long nowNanos) {
+    isOpen = true;
+    deadlineNanos = nowNanos + maxWaitNanos;
+    lastProposalNanos.values().removeIf(nanos -> nowNanos - nanos > chunkIntervalNanos * 3 / 2);
+    lastProposalNanos.forEach(
+        (incarnation, nanos) -> {
+          if (nowNanos - nanos >= chunkIntervalNanos / 2) {
+            missingIncarnations.add(incarnation);
+          }
+        });
+    maxStragglerCount = Math.ceilDiv(missingIncarnations.size(), STRAGGLER_DIVISOR);
   }
 
   /** Returns whether input is queued. */
