@@ -41,8 +41,7 @@ record ClusterLayout(
    */
   private static final String SMALL_NODE_COMPILER_OPTIONS =
       " -XX:MaxInlineLevel=4 -XX:InlineSmallCode=400 -XX:FreqInlineSize=50"
-          + " -XX:Tier3InvocationThreshold=100 -XX:Tier4InvocationThreshold=500"
-          + " -XX:Tier3InvokeNotifyFreqLog=7"
+          + " -XX:Tier4InvocationThreshold=500 -XX:Tier3InvokeNotifyFreqLog=7"
           + " -XX:Tier3DelayOn=1000 -XX:Tier3LoadFeedback=1000 -XX:Tier4LoadFeedback=1000";
 
   private static final List<Setting<?>> MANAGED_SETTINGS =

@@ -91,7 +91,8 @@ final class EntryAppender {
     if (ProposalId.getKind(proposal.id()) == ProposalKind.INPUT) {
       round.addProposal(
           ProposalId.getIncarnation(proposal.id()), environment.clock().getMonotonicNanos());
-    } else if (proposal.findResultHeader()
+    } else if (proposal
+        .findResultHeader()
         .map(header -> results.addChunk(header, replica.getState().getWindows()))
         .orElse(true)) {
       hasUrgentProposal = true;
@@ -274,7 +275,8 @@ final class EntryAppender {
         replica
             .getNode()
             .replicate(entry)
-            .whenCompleteAsync((_, failure) -> finish(proposals, failure), environment.consensusLoop());
+            .whenCompleteAsync(
+                (_, failure) -> finish(proposals, failure), environment.consensusLoop());
   }
 
   private void finish(List<Proposal> proposals, @Nullable Throwable failure) {
