@@ -43,11 +43,11 @@ class LauncherTest {
   void refusesWorkersBeyondItsLimitAndFreesTheSlotOfAKilledOne() throws Exception {
     Peer link = startLauncher(1, 0);
     link.connection.send(new LauncherRequest.Launch(List.of(1L, 2L)).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(2L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(2L), "a"));
     Peer worker = node.awaitWorker();
     assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L), "a"));
     worker.awaitClose();
   }
 
@@ -56,7 +56,7 @@ class LauncherTest {
     Peer link = startLauncher(1, 600_000);
     link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L), "a"));
   }
 
   @Test
@@ -98,7 +98,7 @@ class LauncherTest {
       }
       link.connection.send(new LauncherRequest.Kill(9).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());
-      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(10L)));
+      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(10L), "a"));
     }
   }
 
@@ -135,7 +135,7 @@ class LauncherTest {
   private void assertLaunchFails() throws Exception {
     Peer link = startLauncher(500, 0);
     link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(500, 500, List.of(1L)));
+    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(500, 500, List.of(1L), "a"));
   }
 
   private Peer startLauncher(int maxWorkers, long delayMillis)
@@ -143,7 +143,7 @@ class LauncherTest {
     node = new FakeNode();
     LauncherConfig config =
         new LauncherConfig(
-            List.of(node.address), maxWorkers, null, delayMillis, delayMillis, FaultPlan.NONE);
+            List.of(node.address), maxWorkers, null, delayMillis, delayMillis, FaultPlan.NONE, "a");
     launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory), platform);
     launcher.start();
     return node.awaitLauncher();

@@ -43,7 +43,7 @@ public final class ProtocolFuzzTest {
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
-            join(new LauncherReport(2, 3, List.of(1L, 2L)).encode()));
+            join(new LauncherReport(2, 3, List.of(1L, 2L), "a").encode()));
     Path corpus = Files.createDirectories(Path.of("target/corpus/ProtocolFuzzTest"));
     Random random = new Random(1);
     for (int index = 0; index < seeds.size(); index++) {

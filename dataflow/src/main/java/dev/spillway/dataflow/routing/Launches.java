@@ -3,11 +3,14 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /** The launchers, and the workers that they have been asked for and that have not connected. */
 final class Launches {
@@ -74,10 +77,44 @@ final class Launches {
     return count;
   }
 
-  /** Asks for up to {@code workerCount} workers, spread in proportion to the free slots. */
-  void launchWorkers(int workerCount, int incarnation, long nowNanos) {
-    int missingCount = workerCount - launchFrom(false, workerCount, incarnation, nowNanos);
-    launchFrom(true, missingCount, incarnation, nowNanos);
+  /**
+   * Asks for up to {@code workerCount} workers: in this node's zone, then in the others, and last
+   * from launchers that were late. Within each of these, they are spread by the free slots.
+   */
+  void launchWorkers(int workerCount, int incarnation, Membership membership, long nowNanos) {
+    String zone = membership.findByIncarnation(incarnation).map(Member::getZone).orElse("");
+    Predicate<Source> isTimely = source -> source.penaltyEndNanos - nowNanos <= 0;
+    Predicate<Source> isLocal = source -> source.launcher.getZone().equals(zone);
+    int missingCount = workerCount;
+    if (!zone.isEmpty()) {
+      // Rounding the running total keeps the share when workers are launched one at a time.
+      double share = computeLocalShare(zone, membership);
+      int localCount =
+          (int)
+              (Math.round(share * (lastWorkerNumber + workerCount))
+                  - Math.round(share * lastWorkerNumber));
+      missingCount -= launchFrom(isTimely.and(isLocal), localCount, incarnation, nowNanos);
+      missingCount -=
+          launchFrom(isTimely.and(isLocal.negate()), missingCount, incarnation, nowNanos);
+    }
+    missingCount -= launchFrom(isTimely, missingCount, incarnation, nowNanos);
+    launchFrom(isTimely.negate(), missingCount, incarnation, nowNanos);
+  }
+
+  /**
+   * Returns the share of this node's workers that {@code zone} can run. It is below 1 if the zone
+   * has fewer cores per node than the cluster, whose other hosts would otherwise stay idle.
+   */
+  private double computeLocalShare(String zone, Membership membership) {
+    List<Member> nodes = membership.getLiveMembers();
+    long zoneNodeCount = nodes.stream().filter(node -> node.getZone().equals(zone)).count();
+    long zoneCoreCount =
+        sources.stream()
+            .filter(source -> source.launcher.getZone().equals(zone))
+            .mapToLong(source -> source.launcher.getCoreCount())
+            .sum();
+    return Math.min(
+        1, (double) zoneCoreCount * nodes.size() / Math.max(1, zoneNodeCount * getCoreCount()));
   }
 
   boolean redeemTicket(long workerId) {
@@ -135,11 +172,12 @@ final class Launches {
     sources.forEach(source -> source.launcher.killWorker(workerId));
   }
 
-  private int launchFrom(boolean isPenalized, int workerCount, int incarnation, long nowNanos) {
+  private int launchFrom(
+      Predicate<Source> isSelected, int workerCount, int incarnation, long nowNanos) {
     List<Source> candidates =
         sources.stream()
             .filter(source -> source.backoffEndNanos - nowNanos <= 0)
-            .filter(source -> (source.penaltyEndNanos - nowNanos > 0) == isPenalized)
+            .filter(isSelected)
             .filter(source -> source.launcher.getFreeSlotCount() > 0)
             .toList();
     long totalSlotCount =

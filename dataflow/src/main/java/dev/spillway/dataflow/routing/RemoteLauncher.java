@@ -30,6 +30,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   private LauncherRequest.@Nullable Configure sentConfiguration;
   private long lastReportNanos;
   private long lastHeartbeatNanos;
+  private String zone = "";
   private int coreCount;
   private int freeSlotCount;
   private boolean isClosed;
@@ -63,6 +64,11 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   }
 
   @Override
+  public String getZone() {
+    return zone;
+  }
+
+  @Override
   public int getCoreCount() {
     return coreCount;
   }
@@ -89,6 +95,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
     try {
       LauncherReport report = LauncherReport.decode(message);
       lastReportNanos = clock.getMonotonicNanos();
+      zone = report.zone();
       coreCount = report.coreCount();
       freeSlotCount = report.freeSlotCount();
       report.endedWorkerIds().forEach(endListener::accept);

@@ -99,7 +99,8 @@ final class WorkerFleet {
             missingCount - unreplacedCount,
             launchLimit - pool.getWorkerCount() - launches.getPendingCount());
     if (launchCount > 0) {
-      launches.launchWorkers(launchCount, cluster.getIncarnation(), nowNanos);
+      launches.launchWorkers(
+          launchCount, cluster.getIncarnation(), cluster.getMembership(), nowNanos);
       // A replacement is kept for the hold time, even if the stalled worker comes back.
       hold.recordTarget(pool.getWorkerCount() + launches.getTimelyCount(nowNanos), nowNanos);
     }

@@ -13,6 +13,9 @@ public interface WorkerLauncher {
   /** Returns how many more workers it would probably start now. */
   int getFreeSlotCount();
 
+  /** Returns the zone in which its workers run, or an empty string. */
+  String getZone();
+
   /** Starts one worker per id. Each dials this node and presents its id. */
   void launchWorkers(List<Long> workerIds);
 

@@ -14,6 +14,7 @@ final class FakeLauncher implements WorkerLauncher {
   int coreCount = 1_000;
   int slotCount = 1_000;
   long extraDelayMillis;
+  String zone = "";
 
   private final RouterFixture fixture;
   private final Set<Long> workerIds = new HashSet<>();
@@ -24,6 +25,11 @@ final class FakeLauncher implements WorkerLauncher {
 
   int getWorkerCount() {
     return workerIds.size();
+  }
+
+  @Override
+  public String getZone() {
+    return zone;
   }
 
   @Override

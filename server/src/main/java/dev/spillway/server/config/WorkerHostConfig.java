@@ -54,7 +54,8 @@ public record WorkerHostConfig(
             new FaultPlan(
                 configuration.get(LATE_START_SHARE, 0.0),
                 configuration.get(KILL_SHARE, 0.0),
-                configuration.get(PAUSE_SHARE, 0.0))),
+                configuration.get(PAUSE_SHARE, 0.0)),
+            configuration.get(Settings.NODE_ZONE, "")),
         configuration.find(LAUNCHER_COMMAND).orElse(null),
         configuration.find(LAUNCHER_PLATFORM).orElse(null));
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCpus a CPU list in the syntax of taskset, or null for no pinning
  * @param minStartDelayMillis the lower end of the delay that stands in for a function platform
  * @param maxStartDelayMillis its upper end
+ * @param zone the zone whose routers prefer this host, or an empty string
  */
 public record LauncherConfig(
     List<Address> nodes,
@@ -19,7 +20,8 @@ public record LauncherConfig(
     @Nullable String workerCpus,
     long minStartDelayMillis,
     long maxStartDelayMillis,
-    FaultPlan faults) {
+    FaultPlan faults,
+    String zone) {
   /** More workers than this per core only add start-up work. */
   private static final int WORKERS_PER_CORE = 3;
 

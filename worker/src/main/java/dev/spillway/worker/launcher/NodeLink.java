@@ -136,7 +136,11 @@ final class NodeLink {
       while (true) {
         endedWorkerIds.drainTo(workerIds);
         connection.send(
-            new LauncherReport(workers.getCoreCount(), workers.getFreeSlotCount(), workerIds)
+            new LauncherReport(
+                    workers.getCoreCount(),
+                    workers.getFreeSlotCount(),
+                    workerIds,
+                    workers.getZone())
                 .encode());
         workerIds.clear();
         Long workerId = endedWorkerIds.poll(REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

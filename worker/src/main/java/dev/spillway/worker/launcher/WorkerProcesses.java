@@ -244,4 +244,8 @@ final class WorkerProcesses {
         .filter(Objects::nonNull)
         .toList();
   }
+
+  String getZone() {
+    return config.zone();
+  }
 }

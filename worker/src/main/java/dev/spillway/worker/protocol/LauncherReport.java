@@ -11,21 +11,29 @@ import java.util.List;
  * @param coreCount how many workers the host can run at full speed
  * @param freeSlotCount how many more workers the launcher would start now
  * @param endedWorkerIds the router's workers that were refused or have exited since the last report
+ * @param zone the host's {@code node.zone}, or an empty string
  */
-public record LauncherReport(int coreCount, int freeSlotCount, List<Long> endedWorkerIds) {
+public record LauncherReport(
+    int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
   /** The version of the launcher protocol in both directions. */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
     reader.readVersion("launcher protocol", VERSION);
     return new LauncherReport(
-        reader.readVarInt(), reader.readVarInt(), reader.readList(WireReader::readLong));
+        reader.readVarInt(),
+        reader.readVarInt(),
+        reader.readList(WireReader::readLong),
+        reader.readString());
   }
 
   public ByteBuffer encode() {
     WireWriter writer =
         new WireWriter().writeByte(VERSION).writeVarInt(coreCount).writeVarInt(freeSlotCount);
-    return writer.writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId)).toBuffer();
+    return writer
+        .writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId))
+        .writeString(zone)
+        .toBuffer();
   }
 }

@@ -117,7 +117,7 @@ final class SimulatedLauncher implements ConnectionListener {
 
   private void sendReport() {
     router.send(
-        new LauncherReport(coreCount, slotCount - getWorkerCount(), endedWorkerIds).encode());
+        new LauncherReport(coreCount, slotCount - getWorkerCount(), endedWorkerIds, "").encode());
     endedWorkerIds.clear();
   }
 }
