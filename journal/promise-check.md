@@ -404,3 +404,5 @@ A rehearsal of `e1e68c2` on three nodes failed `RECOVERY`, with stalls of single
 
 **kcat stopped on a partition whose read replica stayed down.** Three nodes of `e1e68c2` had 190,000 uniform keys/s, and the leader redirected librdkafka 2.0.2 to a follower.
 After that follower was killed, its partition got no row for the remaining 49 s. Since `4c95ddc`, only consumers that send a leader epoch are redirected, and all partitions continued in the same test.
+
+**`bbaee236` kept all 23 promises on an idle machine**, with fault seed 376417: 249 faults, 12,811,260 acknowledged events and 73 changes of the leader. The latest window was 10.1 s late, and the longest stall of one client was 11.6 s.

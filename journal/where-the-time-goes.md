@@ -136,3 +136,8 @@ the last tasks of a starved node and of the onset, then its acknowledgements, an
 
 On one 32-core machine (`benchmarks/run --warm-up 15 --lead 10 --hold 20 --tail 2`, in turn), `00e4d363` had a burst p99 of 178 / 334 / 170 against 665 / 233 / 376 for 0.6.0, which followed the host's steal time on both sides.
 Its p50 at normal load was 74 / 77 / 65 against 62 / 63 / 69, and its nodes used 8.5 / 9.0 / 8.2 CPU-seconds per million events against 8.1 in each run. Both may be a small cost of stages and measured memory.
+
+## Third question for separate machines
+
+Starved nodes now lose work by the lateness of their timers, and the steps in series are shorter. Both gain in the simulator and under injected stalls, which have neither real steal time nor the full rate.
+Does the burst's p99 fall below 500 ms on machines as they come, and which phase holds the slowest events then?
