@@ -13,6 +13,9 @@ A reader must publish exactly what the rows of its upstream view imply, and must
 Only the last was built. The views of a table share the scan and their equal subexpressions, so a reader adds one group table, its partials and its merge.
 That costs CPU like any further view; the effect on the upstream view's delay under load was not measured. A second aggregation needs the second option.
 
+A reader of a long window has its own running state. `LongWindowReaders` refuses one that would not start together with its upstream view. Letting a new view start from a copy of
+the upstream view's state log would lift that limit. If a table's first input commits between that check and the script, the reader's first window has a later `window_start`, as that of any new view.
+
 A reader keeps all aggregates of its upstream view, also those that it does not select. One of them can make a record a dead letter, and the reader must then not count that record either.
 An operator's `skip record` names one view, so it must be repeated for the readers.
 

@@ -616,6 +616,10 @@ components:
         message: {type: string}
         line: {type: integer, description: "With invalid_sql, from 1."}
         column: {type: integer, description: "With invalid_sql, from 1."}
+        errors:
+          type: array
+          description: With invalid_sql, every error. The members line and column are those of the first.
+          items: {type: object, properties: {line: {type: integer}, column: {type: integer}, reason: {type: string}}}
         retry_until:
           $ref: "#/components/schemas/Time"
           description: With unavailable, the time until which a retry of an Idempotency-Key is certainly recognized.
@@ -692,10 +696,15 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     Catalog:
       type: object
-      required: [tables, views, functions]
+      required: [tables, views, queries, functions]
       properties:
         tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
         views: {type: array, items: {$ref: "#/components/schemas/View"}}
+        queries:
+          type: array
+          description: The views without an aggregate, which publish nothing.
+          items: {type: object, properties: {name: {type: string}, sql: {type: string},
+                  columns: {$ref: "#/components/schemas/Columns"}}}
         functions:
           type: array
           items: {type: object, properties: {name: {type: string}, method: {type: string},
@@ -713,7 +722,7 @@ components:
             type: object
             properties:
               action: {type: string, enum: [created, replaced, dropped]}
-              type: {type: string, enum: [table, view, function]}
+              type: {type: string, enum: [table, view, query, function]}
               name: {type: string}
               discarded_from: {type: string, format: date-time, description: The start of a dropped view's first unpublished window.}
               discarded_window_count: {type: integer, description: A dropped view's unpublished windows that had input.}

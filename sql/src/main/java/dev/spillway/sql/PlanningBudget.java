@@ -39,6 +39,16 @@ final class PlanningBudget {
     }
   }
 
+  /** As {@link #run}, for planning that has no result. */
+  static void runCheck(Runnable check) {
+    var _ =
+        run(
+            () -> {
+              check.run();
+              return true;
+            });
+  }
+
   private static <T> T runWithBudget(Supplier<T> planning) {
     try {
       return ScopedValue.where(CURRENT, new PlanningBudget()).call(planning::get);

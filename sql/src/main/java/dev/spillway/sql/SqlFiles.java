@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.flink.sql.parser.ddl.SqlCreateFunction;
@@ -71,7 +70,7 @@ public final class SqlFiles {
     List<SqlException> refusals = new ArrayList<>();
     for (SqlFile file : files) {
       boolean isFileSelected = isSelected.test(file);
-      Supplier<CatalogEditor> planning =
+      Runnable planning =
           () -> {
             for (ScriptParser.Statement statement : ScriptParser.parse(file.text(), errors)) {
               String name = getTargetName(statement.node());
@@ -79,9 +78,8 @@ public final class SqlFiles {
                 editor.applyUnordered(statement, appliedNames.add(name) && isComparison);
               }
             }
-            return editor;
           };
-      errors.tryRun(() -> PlanningBudget.run(planning));
+      errors.tryRun(() -> PlanningBudget.runCheck(planning));
       for (SqlException error : errors.removeErrors()) {
         refusals.add(new SqlException(file.name() + ", " + error.getMessage()));
       }

@@ -13,6 +13,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,6 +134,27 @@ class ViewChainTest {
     catalog = applyScript(catalog, "DROP VIEW v; CREATE VIEW v AS SELECT * FROM sold");
     assertThat(catalog.findQuery("v")).isPresent();
     assertThat(catalog.findView("v")).isEmpty();
+  }
+
+  @Test
+  void readerOfALongWindowMustStartWithItsUpstreamView() {
+    String day =
+        """
+        CREATE OR REPLACE VIEW daily AS SELECT window_end, k, SUM(i) AS total
+        FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '1' DAY)) $group, k;
+        """;
+    String reader = "CREATE OR REPLACE VIEW busy AS SELECT * FROM daily WHERE total > 5;";
+    Catalog running = applyScript(CATALOG, day);
+    Set<Integer> usedIds = Set.of(CATALOG.tables().getFirst().id());
+    Catalog both = applyScript(running, reader);
+
+    assertThatThrownBy(() -> LongWindowReaders.checkChange(running, both, usedIds))
+        .hasMessageContaining("view busy cannot begin to read daily");
+    LongWindowReaders.checkChange(running, both, Set.of());
+    LongWindowReaders.checkChange(CATALOG, both, usedIds);
+    LongWindowReaders.checkChange(both, applyScript(both, reader.replace('5', '6')), usedIds);
+    LongWindowReaders.checkChange(
+        running, applyScript(running, day.replace("SUM", "MAX") + reader), usedIds);
   }
 
   @Test

@@ -131,6 +131,12 @@ public final class WindowTable {
     return table == null ? 0 : table.getColumnSwitchMillis();
   }
 
+  /** Returns whether any input of the table has been committed. */
+  public boolean hasHadInput(int tableId) {
+    TableInput input = tables.get(tableId);
+    return input != null && input.getLastSliceEnd() > 0;
+  }
+
   /**
    * Returns the Kafka partition count of each view, by id. It is that of the view's first version,
    * because a consumer would notice an added partition late, and skip its first rows.

@@ -2,6 +2,7 @@ package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.UnavailableException;
@@ -15,6 +16,7 @@ import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.Revision;
 import dev.spillway.server.log.LogAccess;
+import dev.spillway.sql.LongWindowReaders;
 import dev.spillway.sql.PlannedScript;
 import dev.spillway.sql.SqlException;
 import dev.spillway.sql.SqlFile;
@@ -37,6 +39,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -232,6 +235,8 @@ public final class CatalogService implements LogListener {
     Catalog edited = edit.script.catalog();
     findDeletion(base.catalog, edited).ifPresent(precondition::checkDeletion);
     budget.checkChange(base.catalog, edited);
+    LongWindowReaders.checkChange(
+        base.catalog, edited, log.read(CatalogService::collectUsedTableIds).join());
     Optional<String> refusalReason =
         log.read(state -> state.findCatalogRefusalReason(edited)).join();
     if (refusalReason.isPresent()) {
@@ -255,6 +260,13 @@ public final class CatalogService implements LogListener {
                             Optional.of(current.getState().getTimeMillis())
                                 .filter(_ -> isAccepted)))
         .join();
+  }
+
+  private static Set<Integer> collectUsedTableIds(SequencerState state) {
+    return state.getCatalog().tables().stream()
+        .map(TableDefinition::id)
+        .filter(state.getWindows()::hasHadInput)
+        .collect(Collectors.toSet());
   }
 
   private static Optional<String> findDeletion(Catalog before, Catalog after) {

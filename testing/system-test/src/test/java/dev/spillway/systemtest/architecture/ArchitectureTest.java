@@ -20,6 +20,7 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
+import dev.spillway.engine.vector.TimeZones;
 import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Clock;
@@ -106,7 +107,7 @@ class ArchitectureTest {
   private static final Map<String, List<Class<?>>> SHARED_CLASSES_BY_MODULE =
       Map.of(
           "sql",
-          List.of(DataException.class, Decimals.class, Timestamps.class),
+          List.of(DataException.class, Decimals.class, Timestamps.class, TimeZones.class),
           "cli",
           List.of(SqlFile.class),
           "worker",

@@ -67,7 +67,12 @@ class ClientCommandsIT {
         .contains("sequencer leader node")
         .containsPattern("refunded +refunds +200");
     assertThat(run("explain", "refunded").output()).contains("Steady plan", "Burst plan");
-    assertFailure(run("sql", "--file", "refunds.sql"), 1, "(in refunds.sql)");
+    var repetition = run("sql", "--file", "refunds.sql");
+    assertThat(repetition.exitCode()).isEqualTo(1);
+    assertThat(repetition.errors().lines())
+        .satisfiesExactly(
+            line -> assertThat(line).startsWith("error: line 1, column 14: table refunds already"),
+            line -> assertThat(line).startsWith("line 2, column 13:").endsWith("(in refunds.sql)"));
     assertThat(run("sql", "drop view refunded").output()).isEqualTo("dropped view refunded\n");
     assertThat(Orders.JSON.readTree(run("status", "--json").output()).path("nodes")).hasSize(3);
   }

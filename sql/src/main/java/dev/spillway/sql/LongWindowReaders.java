@@ -1,0 +1,70 @@
+package dev.spillway.sql;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A reader of a long window has running state of its own, so its rows follow from those of its
+ * upstream view only if both states have begun together. A reader that is created at noon would
+ * otherwise rank half a day, while its upstream view shows the whole.
+ */
+public final class LongWindowReaders {
+  private LongWindowReaders() {}
+
+  /**
+   * Throws {@link SqlException} if a view begins to read a long window while either view keeps its
+   * state. Only the tables of {@code usedTableIds} have had input, and so can have state.
+   */
+  public static void checkChange(Catalog before, Catalog after, Set<Integer> usedTableIds) {
+    List<ViewDefinition> longViews =
+        after.views().stream()
+            .filter(
+                view -> view.window().hasRunningState() && usedTableIds.contains(view.tableId()))
+            .toList();
+    if (!before.views().containsAll(longViews)) {
+      PlanningBudget.runCheck(() -> checkViews(before, after, longViews));
+    }
+  }
+
+  private static void checkViews(Catalog before, Catalog after, List<ViewDefinition> longViews) {
+    ViewGraph graph = new ViewGraph();
+    Set<String> allReaderNames =
+        graph.collectDownstream(after, longViews.stream().map(ViewDefinition::name).toList());
+    for (ViewDefinition source : longViews) {
+      if (allReaderNames.contains(source.name())) {
+        // It and its own readers are compared with the view that has the aggregate.
+        continue;
+      }
+      Set<String> newReaderNames =
+          new HashSet<>(graph.collectDownstream(after, List.of(source.name())));
+      newReaderNames.removeAll(graph.collectDownstream(before, List.of(source.name())));
+      for (ViewDefinition reader : longViews) {
+        if (newReaderNames.contains(reader.name())
+            && (mayKeepState(source, before, after) || mayKeepState(reader, before, after))) {
+          throw new SqlException(
+              ("view %1$s cannot begin to read %2$s, because their long windows would start at"
+                      + " different times; copy the query of %2$s into %1$s, which then has its own"
+                      + " start, or drop both views and create them in one later script")
+                  .formatted(reader.name(), source.name()));
+        }
+      }
+    }
+  }
+
+  /** A table with other columns changes the plan of an aggregate that stays the same. */
+  private static boolean mayKeepState(ViewDefinition view, Catalog before, Catalog after) {
+    TableDefinition table = after.findTable(view.tableId()).orElseThrow();
+    return before
+        .findView(view.id())
+        .filter(old -> old.tableId() == view.tableId() && old.window().equals(view.window()))
+        .filter(
+            old ->
+                old.hasSameAggregate(view)
+                    || !table.keepsMembersOf(before.findTable(table.id()).orElseThrow()))
+        .isPresent();
+  }
+}
