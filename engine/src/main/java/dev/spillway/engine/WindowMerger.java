@@ -56,8 +56,8 @@ public final class WindowMerger {
 
   private final int outputId;
 
-  /** Null for the dead letters. */
-  private final @Nullable ViewDefinition view;
+  /** Null for the dead letters. The first candidates replace it with their view. */
+  private @Nullable ViewDefinition view;
 
   private OutputState state;
 
@@ -244,6 +244,10 @@ public final class WindowMerger {
       throw new IllegalStateException(
           "candidates cover %d records, but the merger already covers %d"
               .formatted(candidates.recordCount(), recordCount));
+    }
+    if (getView().hasFinishedCandidates()) {
+      view = getView().getCandidateView();
+      state = new GroupTable(view);
     }
     state.merge(candidates.state());
     boolean isConflict = hasCandidates && deadLetterDigest != candidates.deadLetterDigest();

@@ -50,6 +50,10 @@ class LongWindowTest {
         "SELECT k FROM $windows $group, k QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY COUNT(*) DESC) <= 9",
         "SELECT k FROM $windows $group, k QUALIFY DENSE_RANK() OVER (PARTITION BY window_end ORDER BY COUNT(*) DESC) <= 3",
         "SELECT tag, COUNT(DISTINCT s), APPROX_COUNT_DISTINCT(b), PERCENTILE(d, 0.9), LAST_VALUE(s) FROM $windows $group, tag",
+        "SELECT COUNT(DISTINCT k), COUNT(DISTINCT s, b), PERCENTILE(b, 0.3) FROM $windows $group",
+        "SELECT s, COUNT(DISTINCT b) FROM $windows $group, s"
+            + RANKED
+            + " ORDER BY PERCENTILE(d, 0.5)) <= 9",
         "SELECT k, s FROM $windows $group, s, k" + RANKED + ", s ORDER BY SUM(d)) = 1",
         "SELECT k FROM $windows $group, k"
             + RANKED

@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -33,6 +34,7 @@ public final class GroupTable implements OutputState, GroupSource {
 
   private final List<DataType> keyTypes;
   private final List<Aggregate> aggregates;
+  private final boolean hasFinishedCandidates;
   private final KeyIndex keys;
   private final Accumulator[] accumulators;
   private int capacity;
@@ -59,6 +61,7 @@ public final class GroupTable implements OutputState, GroupSource {
     this.accumulators = accumulators;
     keyTypes = listKeyTypes(view);
     aggregates = view.aggregates();
+    hasFinishedCandidates = view.hasFinishedCandidates();
   }
 
   private static List<DataType> listKeyTypes(ViewDefinition view) {
@@ -275,6 +278,24 @@ public final class GroupTable implements OutputState, GroupSource {
   /** As {@link #encodeGroups}, without the sets that {@link GroupBlocks#encodeLargeSets} has. */
   public ByteBuffer encodeWithoutLargeSets(int[] groups, int maxSetBytes) {
     return encodeGroups(groups, true, false, maxSetBytes);
+  }
+
+  /** Encodes complete {@code groups} for a table of {@link ViewDefinition#getCandidateView}. */
+  public ByteBuffer encodeCandidates(int[] groups) {
+    if (!hasFinishedCandidates) {
+      return encodeGroups(groups);
+    }
+    ValueVector[] results = new ValueVector[aggregates.size()];
+    ByteArena arena = new ByteArena(0);
+    Arrays.setAll(
+        results, index -> new ValueVector(aggregates.get(index).type(), arena, groups.length));
+    loadResults(groups, 0, groups.length, results);
+    WireWriter writer = new WireWriter().writeVarInt(groups.length);
+    keys.write(writer, groups);
+    for (ValueVector result : results) {
+      FinishedAccumulator.writeResults(writer, result, groups.length);
+    }
+    return writer.toBuffer();
   }
 
   ByteBuffer encodeKey(int group) {

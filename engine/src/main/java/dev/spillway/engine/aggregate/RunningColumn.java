@@ -2,11 +2,13 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,17 @@ interface RunningColumn {
       }
       default -> new TwoStackColumn(aggregate, window.getStepCount(), phase);
     };
+  }
+
+  /** Returns the accumulator, if its state is a set of values for each group. */
+  default Optional<ValueSetAccumulator> findSets() {
+    Object accumulator =
+        switch (this) {
+          case Total total -> total.accumulator;
+          case Sliding sliding -> sliding.accumulator;
+          default -> this;
+        };
+    return accumulator instanceof ValueSetAccumulator sets ? Optional.of(sets) : Optional.empty();
   }
 
   void grow(int capacity);

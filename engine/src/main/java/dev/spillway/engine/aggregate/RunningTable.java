@@ -2,6 +2,7 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
@@ -39,6 +40,11 @@ public final class RunningTable {
         view.aggregates().stream()
             .map(aggregate -> RunningColumn.create(aggregate, view.window(), phase))
             .toList();
+  }
+
+  /** Returns the aggregates whose state is a set of values for each group. */
+  public List<ValueSetAccumulator> listSets() {
+    return columns.stream().flatMap(column -> column.findSets().stream()).toList();
   }
 
   public int getLiveGroupCount() {

@@ -44,6 +44,11 @@ public enum AggregateFunction {
    */
   FINISHED;
 
+  /** Returns whether the state of a group is much larger than its result. */
+  public boolean hasLargeState() {
+    return this == COUNT_DISTINCT || this == APPROX_COUNT_DISTINCT || isPercentile();
+  }
+
   public boolean isPercentile() {
     return this == PERCENTILE || this == APPROX_PERCENTILE;
   }

@@ -99,6 +99,16 @@ public record ViewDefinition(
         id, name, sql, tableId, window, unnest, filter, groupKeys, finished, having, topK, outputs);
   }
 
+  /** Returns whether complete groups are passed on as results, because their states are large. */
+  public boolean hasFinishedCandidates() {
+    return aggregates.stream().anyMatch(entry -> entry.function().hasLargeState());
+  }
+
+  /** Returns the view whose aggregates the candidates of its top-k have. */
+  public ViewDefinition getCandidateView() {
+    return hasFinishedCandidates() ? withFinishedAggregates() : this;
+  }
+
   public OutputId getOutputId() {
     return new OutputId.Rows(id);
   }

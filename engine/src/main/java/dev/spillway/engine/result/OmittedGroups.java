@@ -14,7 +14,7 @@ final class OmittedGroups {
 
   /** {@code unlistedCount} groups were omitted before the ranking, and are in no table. */
   OmittedGroups(ViewDefinition view, long unlistedCount) {
-    this.view = view;
+    this.view = view.getCandidateView();
     count = unlistedCount;
   }
 

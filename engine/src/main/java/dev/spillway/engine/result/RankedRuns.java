@@ -46,7 +46,7 @@ public final class RankedRuns {
       SortedRuns runs,
       long unlistedOmissionCount,
       BlockStore store) {
-    this.view = view;
+    this.view = view.getCandidateView();
     this.createFinalizer = createFinalizer;
     omissions = new OmittedGroups(view, unlistedOmissionCount);
     rangeBytes = (long) Run.MAX_OPEN_BLOCK_COUNT * store.blockBytes();
@@ -72,7 +72,7 @@ public final class RankedRuns {
     byte[] partitionKey = ranked.partitionKey();
     byte[] key = Arrays.copyOf(partitionKey, partitionKey.length + ranked.sortKey().length);
     System.arraycopy(ranked.sortKey(), 0, key, partitionKey.length, ranked.sortKey().length);
-    ByteBuffer group = table.encodeGroups(new int[] {ranked.group()});
+    ByteBuffer group = table.encodeCandidates(new int[] {ranked.group()});
     WireWriter value = new WireWriter(2 * Long.BYTES + group.remaining());
     value.writeVarInt(partitionKey.length).writeVarInt(ranked.orderLength());
     return new Entry(key, value.writeRaw(group).toBuffer());

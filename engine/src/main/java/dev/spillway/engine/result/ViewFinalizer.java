@@ -66,7 +66,7 @@ public final class ViewFinalizer {
   /**
    * The groups that can affect the top-k of one result group, including its first omitted one.
    *
-   * @param groups encoded for {@link GroupTable#merge}
+   * @param groups a result of {@link GroupTable#encodeCandidates}
    * @param unlistedOmissionCount the omitted groups that are not among them
    */
   public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
@@ -101,7 +101,7 @@ public final class ViewFinalizer {
       }
       candidates.add(
           new Candidates(
-              table.encodeGroups(groups.build().toArray()), Math.max(omitted.count - 1, 0)));
+              table.encodeCandidates(groups.build().toArray()), Math.max(omitted.count - 1, 0)));
     }
     return candidates;
   }
@@ -185,7 +185,8 @@ public final class ViewFinalizer {
   void addOmissionsTo(OmittedGroups total) {
     Omissions own = omissions[0];
     if (own.count > 0) {
-      total.addGroups(own.count, table.encodeGroups(new int[] {own.firstGroup}), own.firstReason);
+      total.addGroups(
+          own.count, table.encodeCandidates(new int[] {own.firstGroup}), own.firstReason);
     }
   }
 

@@ -48,8 +48,6 @@ final class Block {
   }
 
   void release() {
-    if (reader instanceof BlockStore.ReleasableReader stored) {
-      stored.close();
-    }
+    BlockStore.releaseBlock(reader);
   }
 }

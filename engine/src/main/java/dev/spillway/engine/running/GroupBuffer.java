@@ -4,9 +4,11 @@ import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded groups that wait to be merged. Adding only appends, so a key can be in several blocks.
@@ -17,7 +19,7 @@ final class GroupBuffer {
   private static final int MIN_COMPACTION_BYTES = 4 << 10;
 
   private final ViewDefinition view;
-  private final BlockQueue blocks = new BlockQueue();
+  private BlockQueue blocks = new BlockQueue();
 
   /** The length of the first blocks, which come from one table. */
   private long distinctBytes;
@@ -49,18 +51,19 @@ final class GroupBuffer {
     encodedBlocks.forEachRemaining(bytes -> blocks.add(new Block(bytes)));
     distinctBytes = wasEmpty ? blocks.getContentBytes() : distinctBytes;
     if (!blocks.hasSpilledBlocks()) {
-      compactIfDoubled();
+      compactIfDoubled(null);
     }
   }
 
-  void mergeInto(GroupTable table) {
-    blocks.readBlocks(table::merge);
+  /** Passes the bytes of each block to {@code consumer}. */
+  void readBlocks(Consumer<ByteBuffer> consumer) {
+    blocks.readBlocks(consumer);
   }
 
   /** Passes all blocks to {@code consumer}, which must release them. */
   void drainBlocks(Consumer<Block> consumer) {
     if (!blocks.hasSpilledBlocks() && distinctBytes < blocks.getContentBytes()) {
-      compact();
+      compact(null);
     }
     while (!blocks.isEmpty()) {
       consumer.accept(blocks.remove());
@@ -69,8 +72,31 @@ final class GroupBuffer {
   }
 
   void spillBlocks(BlockStore store) {
-    compactIfDoubled();
     blocks.spillBlocks(store);
+    compactIfDoubled(store);
+  }
+
+  /**
+   * Replaces all blocks with {@code encodedBlocks}, which come from one table. With a {@code
+   * store}, it moves each there before it takes the next. If that throws, nothing changes.
+   */
+  void replaceBlocks(Iterator<ByteBuffer> encodedBlocks, @Nullable BlockStore store) {
+    BlockQueue replacement = new BlockQueue();
+    try {
+      while (encodedBlocks.hasNext()) {
+        Block block = new Block(encodedBlocks.next());
+        if (store != null) {
+          block.spill(store);
+        }
+        replacement.add(block);
+      }
+    } catch (RuntimeException e) {
+      replacement.clear();
+      throw e;
+    }
+    blocks.clear();
+    blocks = replacement;
+    distinctBytes = blocks.getContentBytes();
   }
 
   void clear() {
@@ -78,16 +104,20 @@ final class GroupBuffer {
     distinctBytes = 0;
   }
 
-  private void compactIfDoubled() {
+  private void compactIfDoubled(@Nullable BlockStore store) {
     if (blocks.getContentBytes() > 2 * distinctBytes + MIN_COMPACTION_BYTES) {
-      compact();
+      compact(store);
     }
   }
 
-  private void compact() {
-    GroupTable table = new GroupTable(view);
-    mergeInto(table);
-    clear();
-    addBlocks(encodeBlocks(table, table.listGroups()));
+  /** Without a {@code store}, all blocks must be in memory, and they stay there. */
+  private void compact(@Nullable BlockStore store) {
+    try (GroupSorter sorter = new GroupSorter(view, store)) {
+      blocks.readBlocks(sorter::addGroups);
+      replaceBlocks(
+          Iterators.flatten(
+              sorter.readRanges(), range -> encodeBlocks(range.table(), range.groups())),
+          store);
+    }
   }
 }

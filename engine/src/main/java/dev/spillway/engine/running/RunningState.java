@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -29,11 +30,18 @@ import java.util.stream.IntStream;
  * finishStep} adds the input until 11 s to its result. When that input has been committed as a
  * pane, {@link #addRows} adds it to the state, and {@link #advanceTo} expires that from 8 to 9 s.
  *
- * <p>After {@link #spillState}, any method can read the store. If that throws, close the state.
+ * <p>After {@link #spillState}, any method can read the store, and {@link #finishStep} can write
+ * temporary blocks to it. If that throws, close the state.
  */
 public final class RunningState implements AutoCloseable {
   /** The fractional parts of its multiples are spread evenly, also within any short sequence. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
+
+  /**
+   * A shard is not evicted if its spilled sets are this many times its memory, because each step
+   * would then read all of them to free little.
+   */
+  private static final int MAX_EVICTED_SET_FACTOR = 16;
 
   private final Window window;
   private final long startMillis;
@@ -58,6 +66,11 @@ public final class RunningState implements AutoCloseable {
         IntStream.range(0, ShardLayout.SHARD_COUNT)
             .mapToObj(index -> new Shard(view, index * GOLDEN_RATIO % 1))
             .toList();
+  }
+
+  /** Lets {@code threads} share the work on a group with many values, if they are idle. */
+  public void setHelperThreads(List<? extends Executor> threads) {
+    shards.forEach(shard -> shard.setHelperThreads(threads));
   }
 
   /** Returns the time before which the state has all input. */
@@ -174,13 +187,27 @@ public final class RunningState implements AutoCloseable {
   public void spillState(BlockStore store) {
     long targetBytes = getMemoryBytes() * 3 / 4;
     shards.forEach(shard -> shard.spillLog(store));
+    shrinkShards(targetBytes, shard -> shard.spillLargeSets(store));
+    shrinkShards(
+        targetBytes,
+        shard -> {
+          if (shard.getMemoryBytes() * MAX_EVICTED_SET_FACTOR >= shard.getSpilledSetBytes()) {
+            shard.evict(store);
+          }
+        });
+  }
+
+  /**
+   * Applies {@code spill} to the largest shards, until the memory is at most {@code targetBytes}.
+   */
+  private void shrinkShards(long targetBytes, Consumer<Shard> spill) {
     long memoryBytes = getMemoryBytes();
     List<Shard> ordered = new ArrayList<>(shards);
     ordered.sort(Comparator.comparing(Shard::isEvicted).thenComparingLong(Shard::getMemoryBytes));
     for (Shard shard : ordered.reversed()) {
       if (memoryBytes > targetBytes && !shard.isEmpty()) {
         memoryBytes -= shard.getMemoryBytes();
-        shard.evict(store);
+        spill.accept(shard);
         memoryBytes += shard.getMemoryBytes();
       }
     }
@@ -194,6 +221,9 @@ public final class RunningState implements AutoCloseable {
         remainingBytes += shard.getMemoryBytes();
         shard.loadTable();
         remainingBytes -= shard.getMemoryBytes();
+      } else if (shard.getSpilledSetBytes() > 0 && shard.getSpilledSetBytes() <= remainingBytes) {
+        remainingBytes -= shard.getSpilledSetBytes();
+        shard.loadSpilledSets();
       }
     }
   }

@@ -2,13 +2,16 @@ package dev.spillway.engine.running;
 
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.RunningTable;
+import dev.spillway.engine.aggregate.SortedRuns;
+import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.result.GroupClassifier;
 import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
-import java.util.Objects;
+import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><em>Resident.</em> The table of a HOP has the complete steps, and the buffer has the panes
- *       of the current one. In any other window the buffer is empty.
- *   <li><em>Evicted.</em> There is no table in memory. A HOP computes it from its log at each step.
- *       Any other window has all its groups in the buffer.
+ *       of the current one. In any other window the buffer is empty. Large sets of values in the
+ *       table can be on disk.
+ *   <li><em>Evicted.</em> There is no table in memory. A HOP has its complete steps in its log, and
+ *       any other window has all its groups in the buffer. Each step merges them again.
  * </ul>
  */
 final class Shard {
@@ -43,7 +47,10 @@ final class Shard {
   /** The step that has the number 0 in the table. */
   private long baseStep;
 
-  private boolean isEvicted;
+  /** Where its groups are while it is evicted, and otherwise null. */
+  private @Nullable BlockStore evictionStore;
+
+  private List<? extends Executor> helperThreads = List.of();
 
   /** The sizes when the shard last had a table, which estimate those of an evicted shard. */
   private long evictedGroupCount;
@@ -63,7 +70,7 @@ final class Shard {
   }
 
   boolean isEvicted() {
-    return isEvicted;
+    return evictionStore != null;
   }
 
   long getGroupCount() {
@@ -81,6 +88,16 @@ final class Shard {
     return Math.max(evictedTableBytes, 2 * (log.getContentBytes() + buffer.getContentBytes()));
   }
 
+  /** Returns the memory that {@link #loadSpilledSets} would add. */
+  long getSpilledSetBytes() {
+    return listSets().stream().mapToLong(ValueSetAccumulator::getSpilledBytes).sum();
+  }
+
+  void setHelperThreads(List<? extends Executor> threads) {
+    helperThreads = threads;
+    listSets().forEach(sets -> sets.setHelperThreads(threads));
+  }
+
   void replaceView(ViewDefinition replacement) {
     view = replacement;
     if (table != null) {
@@ -90,7 +107,7 @@ final class Shard {
 
   /** Adds input of the current step, which comes from one table. */
   void addGroups(Iterator<ByteBuffer> blocks) {
-    if (!isSliding && !isEvicted) {
+    if (!isSliding && !isEvicted()) {
       blocks.forEachRemaining(block -> addToTable(block, 0));
     } else {
       buffer.addBlocks(blocks);
@@ -112,7 +129,7 @@ final class Shard {
         });
     buffer.drainBlocks(
         block -> {
-          if (!isEvicted) {
+          if (!isEvicted()) {
             addToTable(block.read(), step);
           }
           if (block.isSpilled()) {
@@ -133,6 +150,7 @@ final class Shard {
     RunningTable groups = table == null ? null : table.getTable();
     if (!isSliding
         || groups == null
+        || getSpilledSetBytes() > 0
         || groups.getCapacity()
             < MIN_SHRUNK_CAPACITY + MAX_CAPACITY_FACTOR * (long) groups.getLiveGroupCount()) {
       return false;
@@ -153,13 +171,11 @@ final class Shard {
     if (isEmpty() && inputGroups.length == 0) {
       return;
     }
-    if (isEvicted) {
-      log.readEntries(this::addToTable);
+    if (isEvicted()) {
+      finishEvictedStep(input, inputGroups, output);
+      return;
     }
     IndexedTable current = table == null ? new IndexedTable(view, phase) : table;
-    if (isEvicted && table != null) {
-      dropTable();
-    }
     if (GroupClassifier.dependsOnWindow(view)) {
       current.markAllStale();
     }
@@ -167,10 +183,39 @@ final class Shard {
       current.finishStep(input, inputGroups, output);
     } else {
       GroupTable pending = new GroupTable(view);
-      buffer.mergeInto(pending);
+      pending.setHelperThreads(helperThreads);
+      buffer.readBlocks(pending::merge);
       GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(pending::merge);
       current.finishStep(pending, pending.listGroups(), output);
     }
+  }
+
+  /** Treats the whole window as pending input of an empty table, one key range at a time. */
+  private void finishEvictedStep(GroupTable input, int[] inputGroups, StepOutput output) {
+    try (GroupSorter sorter = new GroupSorter(view, evictionStore)) {
+      log.readEntries((groups, _) -> sorter.addGroups(groups));
+      buffer.readBlocks(sorter::addGroups);
+      GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(sorter::addGroups);
+      // The sets of a HOP also have counts, which double their size.
+      evictedTableBytes = (isSliding ? 2 : 1) * sorter.getTableBytes();
+      evictedGroupCount = 0;
+      for (var ranges = sorter.readRanges(); ranges.hasNext(); ) {
+        SortedRuns.Range range = ranges.next();
+        evictedGroupCount += range.groups().length;
+        new IndexedTable(view, phase).finishStep(range.table(), range.groups(), output);
+      }
+    }
+  }
+
+  /**
+   * Moves the large sets of values to {@code store}. A step then reads only the parts it changes.
+   */
+  void spillLargeSets(BlockStore store) {
+    listSets().forEach(sets -> sets.spillLargeSets(store));
+  }
+
+  void loadSpilledSets() {
+    listSets().forEach(ValueSetAccumulator::loadSpilledSets);
   }
 
   /** Moves the log to {@code store}. It is read only once more, in order, so that costs little. */
@@ -183,18 +228,21 @@ final class Shard {
     if (table != null) {
       if (!isSliding) {
         RunningTable groups = table.getTable();
-        buffer.addBlocks(GroupBuffer.encodeBlocks(groups.asGroupTable(), groups.listLiveGroups()));
+        buffer.replaceBlocks(
+            GroupBuffer.encodeBlocks(groups.asGroupTable(), groups.listLiveGroups()), store);
       }
+      evictedGroupCount = getGroupCount();
+      evictedTableBytes = table.getMemoryBytes() + getSpilledSetBytes();
       dropTable();
     }
-    isEvicted = true;
+    evictionStore = store;
     log.spillPages(store);
     buffer.spillBlocks(store);
   }
 
   /** Makes an evicted shard resident. */
   void loadTable() {
-    isEvicted = false;
+    evictionStore = null;
     evictedGroupCount = 0;
     evictedTableBytes = 0;
     log.readEntries(this::addToTable);
@@ -210,8 +258,8 @@ final class Shard {
   void clear() {
     log.clear();
     buffer.clear();
-    table = null;
-    isEvicted = false;
+    dropTable();
+    evictionStore = null;
     evictedGroupCount = 0;
     evictedTableBytes = 0;
   }
@@ -220,13 +268,17 @@ final class Shard {
     if (table == null) {
       table = new IndexedTable(view, phase);
       baseStep = step;
+      setHelperThreads(helperThreads);
     }
     table.addStep(groups, (int) (step - baseStep));
   }
 
   private void dropTable() {
-    evictedGroupCount = getGroupCount();
-    evictedTableBytes = Objects.requireNonNull(table).getMemoryBytes();
+    listSets().forEach(ValueSetAccumulator::releaseSpilledSets);
     table = null;
+  }
+
+  private List<ValueSetAccumulator> listSets() {
+    return table == null ? List.of() : table.getTable().listSets();
   }
 }

@@ -17,4 +17,11 @@ public record BlockStore(int blockBytes, Function<ByteBuffer, Supplier<ByteBuffe
     @Override
     void close();
   }
+
+  /** Closes {@code reader}, a result of {@link #writer}, if it is a {@link ReleasableReader}. */
+  public static void releaseBlock(Supplier<ByteBuffer> reader) {
+    if (reader instanceof ReleasableReader releasable) {
+      releasable.close();
+    }
+  }
 }

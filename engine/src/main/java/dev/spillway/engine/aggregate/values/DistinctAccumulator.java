@@ -68,9 +68,11 @@ public final class DistinctAccumulator extends ValueSetAccumulator {
     AtomicLong count = new AtomicLong(set.getSize());
     getHelperThreads()
         .runForEach(
-            pendingSet.listPages(),
+            pendingSet.listLeaves(),
             pendingSet.getSize(),
-            page -> count.addAndGet(set.countMissing(page, 0, page.size)));
+            leaf ->
+                count.addAndGet(
+                    set.countMissing(ValueSet.readLeaf(leaf), 0, (int) leaf.getSize())));
     result.setRaw(row, count.get());
   }
 

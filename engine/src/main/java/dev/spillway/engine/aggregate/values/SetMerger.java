@@ -1,5 +1,6 @@
 package dev.spillway.engine.aggregate.values;
 
+import dev.spillway.engine.spill.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -26,11 +27,16 @@ final class SetMerger implements Iterator<ValueSet> {
     }
   }
 
-  /** The ranges have the columns of {@code batch}. No page of {@code sets} may be empty. */
-  SetMerger(List<Iterator<ValuePage>> sets, ValueBatch batch) {
-    this.batch = batch;
+  /** The ranges have the columns of {@code codec}. No page of {@code sets} may be empty. */
+  SetMerger(List<Iterator<ValuePage>> sets, ValueCodec codec) {
+    batch = codec.createBatch();
     nextRange = batch.entries.createEmpty();
     sets.stream().filter(Iterator::hasNext).map(Cursor::new).forEach(cursors::add);
+  }
+
+  /** Returns the entries of all remaining ranges. */
+  Iterator<ValuePage> readPages() {
+    return Iterators.flatten(this, ValueSet::readPages);
   }
 
   @Override
@@ -64,10 +70,8 @@ final class SetMerger implements Iterator<ValueSet> {
     int end = cursor.page.findIndexAbove(lastKey, cursor.start, cursor.page.size);
     if (end > cursor.start) {
       batch.clear();
-      batch.reserve(end - cursor.start);
-      while (cursor.start < end) {
-        batch.entries.setEntry(batch.entries.size++, cursor.page, cursor.start++);
-      }
+      batch.appendAll(cursor.page, cursor.start, end);
+      cursor.start = end;
       ValueSet root = nextRange.getSize() == 0 ? batch.entries.createEmpty() : nextRange;
       nextRange = root.addBatch(batch, HelperThreads.NONE);
     }

@@ -34,6 +34,21 @@ final class ValueBatch {
     }
   }
 
+  /** Appends the entries of {@code page} from {@code start} to below {@code end}. */
+  void appendAll(ValuePage page, int start, int end) {
+    reserve(end - start);
+    for (int index = start; index < end; index++) {
+      entries.setEntry(entries.size++, page, index);
+    }
+  }
+
+  /** Returns a page with the entries, and no spare capacity. */
+  ValuePage toPage() {
+    ValuePage page = entries.createEmpty();
+    page.addEntries(this, 0, entries.size, HelperThreads.NONE);
+    return page;
+  }
+
   void clear() {
     entries.size = 0;
   }

@@ -163,9 +163,9 @@ final class ValueBranch extends ValueSet {
   }
 
   @Override
-  void collectPages(List<ValuePage> pages) {
+  void collectLeaves(List<ValueSet> leaves) {
     for (ValueSet child : children) {
-      child.collectPages(pages);
+      child.collectLeaves(leaves);
     }
   }
 }

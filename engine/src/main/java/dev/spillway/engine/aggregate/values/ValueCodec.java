@@ -3,6 +3,7 @@ package dev.spillway.engine.aggregate.values;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.spill.Iterators;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import java.nio.ByteBuffer;
@@ -24,8 +25,12 @@ record ValueCodec(boolean hasCounts, boolean hasTexts) {
     return Bytes.computeHash(bytes, offset, length, 0);
   }
 
+  ValueBatch createBatch() {
+    return new ValueBatch(hasCounts, hasTexts);
+  }
+
   void writeSet(WireWriter writer, Iterator<ValuePage> pages) {
-    pages.forEachRemaining(page -> writeSection(writer, page, 0, page.size));
+    pages.forEachRemaining(page -> writeSection(writer, page));
     writeEnd(writer);
   }
 
@@ -33,12 +38,12 @@ record ValueCodec(boolean hasCounts, boolean hasTexts) {
     writer.writeByte(0);
   }
 
-  void writeSection(WireWriter writer, ValuePage page, int start, int end) {
-    writer.writeVarInt(end - start);
-    for (int index = start; index < end; index++) {
+  void writeSection(WireWriter writer, ValuePage page) {
+    writer.writeVarInt(page.size);
+    for (int index = 0; index < page.size; index++) {
       if (hasTexts) {
         writer.writeBytes(page.texts[index]);
-      } else if (index == start) {
+      } else if (index == 0) {
         writer.writeSignedVarLong(page.keys[index]);
       } else {
         writer.writeVarLong(page.keys[index] - page.keys[index - 1]);
@@ -49,13 +54,34 @@ record ValueCodec(boolean hasCounts, boolean hasTexts) {
     }
   }
 
-  /**
-   * Encodes {@code pages} as consecutive sets, each of which takes about {@code sliceBytes} in
-   * memory. The entries of one key are in one slice.
-   */
+  /** Encodes a page that is not empty as a whole set. */
+  ByteBuffer encodePage(ValuePage page) {
+    WireWriter writer = new WireWriter(4 * page.size);
+    writeSection(writer, page);
+    writeEnd(writer);
+    return writer.toBuffer();
+  }
+
+  /** Reverses {@link #encodePage}. */
+  ValuePage decodePage(ByteBuffer encoded) {
+    ValueBatch batch = createBatch();
+    var _ = new Decoder(this, new WireReader(encoded)).readBatch(batch, 1);
+    return batch.toPage();
+  }
+
+  /** Returns the {@link #slicePages slices} of {@code pages}, each encoded as a whole set. */
   Iterator<ByteBuffer> encodeSlices(Iterator<ValuePage> pages, int sliceBytes) {
+    return Iterators.transform(slicePages(pages, sliceBytes), this::encodePage);
+  }
+
+  /**
+   * Copies {@code pages} to new ones that take about {@code sliceBytes} of memory each. The entries
+   * of one key stay in one page.
+   */
+  Iterator<ValuePage> slicePages(Iterator<ValuePage> pages, int sliceBytes) {
     return new Iterator<>() {
-      private ValuePage page = new ValuePage(hasCounts, hasTexts);
+      private final ValueBatch slice = createBatch();
+      private ValuePage page = slice.toPage();
       private int start;
 
       @Override
@@ -64,8 +90,8 @@ record ValueCodec(boolean hasCounts, boolean hasTexts) {
       }
 
       @Override
-      public ByteBuffer next() {
-        WireWriter writer = new WireWriter();
+      public ValuePage next() {
+        slice.clear();
         long byteCount = 0;
         while (byteCount < sliceBytes && hasNext()) {
           if (start == page.size) {
@@ -77,11 +103,10 @@ record ValueCodec(boolean hasCounts, boolean hasTexts) {
               && (byteCount < sliceBytes || page.keys[end] == page.keys[end - 1])) {
             byteCount += page.getEntryBytes(end++);
           }
-          writeSection(writer, page, start, end);
+          slice.appendAll(page, start, end);
           start = end;
         }
-        writeEnd(writer);
-        return writer.toBuffer();
+        return slice.toPage();
       }
     };
   }

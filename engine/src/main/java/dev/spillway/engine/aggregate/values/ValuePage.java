@@ -266,9 +266,9 @@ final class ValuePage extends ValueSet {
   }
 
   @Override
-  void collectPages(List<ValuePage> pages) {
+  void collectLeaves(List<ValueSet> leaves) {
     if (size > 0) {
-      pages.add(this);
+      leaves.add(this);
     }
   }
 }

@@ -1,6 +1,8 @@
 package dev.spillway.engine.aggregate.values;
 
+import dev.spillway.engine.spill.Iterators;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -14,7 +16,7 @@ import java.util.List;
  * <p>The tree changes only by sorted batches, so each page is searched and shifted once per batch.
  * No change costs more than the pages that it touches, because nothing is ever rehashed.
  */
-public abstract sealed class ValueSet permits ValuePage, ValueBranch {
+public abstract sealed class ValueSet permits ValuePage, ValueBranch, SpilledLeaf {
   /** Returns the number of entries. */
   public abstract long getSize();
 
@@ -43,17 +45,33 @@ public abstract sealed class ValueSet permits ValuePage, ValueBranch {
   /** Adds nodes of a permitted size that replace this one to {@code parts}, in order. */
   abstract void split(List<ValueSet> parts);
 
-  abstract void collectPages(List<ValuePage> pages);
+  /** Adds the leaves that have entries to {@code leaves}, in order. */
+  abstract void collectLeaves(List<ValueSet> leaves);
 
-  final List<ValuePage> listPages() {
-    List<ValuePage> pages = new ArrayList<>();
-    collectPages(pages);
-    return pages;
+  final List<ValueSet> listLeaves() {
+    List<ValueSet> leaves = new ArrayList<>();
+    collectLeaves(leaves);
+    return leaves;
+  }
+
+  /** Returns the entries of an element of {@link #listLeaves}. */
+  static ValuePage readLeaf(ValueSet leaf) {
+    return leaf instanceof SpilledLeaf spilled ? spilled.readEntries() : (ValuePage) leaf;
+  }
+
+  /** Returns all entries in order, in pages that are not empty. */
+  final Iterator<ValuePage> readPages() {
+    return Iterators.transform(listLeaves().iterator(), ValueSet::readLeaf);
   }
 
   /** Adds all of {@code batch} to the tree with this root, and returns the new root. */
   final ValueSet addBatch(ValueBatch batch, HelperThreads helpers) {
     addEntries(batch, 0, batch.entries.size, helpers);
+    return splitRoot();
+  }
+
+  /** Adds levels above this root until the new one, which it returns, is not overfull. */
+  final ValueSet splitRoot() {
     ValueSet root = this;
     while (root.isOverfull()) {
       List<ValueSet> parts = new ArrayList<>();

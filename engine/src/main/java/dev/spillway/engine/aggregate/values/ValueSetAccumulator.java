@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A set can exceed any block and the heap. It is then encoded as several {@linkplain
  * #encodeSlices slices}, and a group's values are the union of its set in memory and the runs that
- * are {@linkplain #attachRuns attached} to it.
+ * are {@linkplain #attachRuns attached} to it. The state of a long window instead {@linkplain
+ * #spillLargeSets spills the leaves} of such a set.
  */
 public abstract sealed class ValueSetAccumulator implements LargeAccumulator, SlidingAccumulator
     permits DistinctAccumulator, PercentileAccumulator {
@@ -44,6 +46,7 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
 
   private final ValuePage emptySet;
   private final RowBuffer rows;
+  private final SpilledLeaves spilledLeaves;
   private final Map<Integer, List<Run>> runsByGroup = new HashMap<>();
 
   /** Null for a group without values in memory. */
@@ -55,7 +58,8 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
   ValueSetAccumulator(ValueCodec stateCodec, boolean isSliding) {
     this.stateCodec = stateCodec;
     runCodec = new ValueCodec(stateCodec.hasCounts() || isSliding, stateCodec.hasTexts());
-    emptySet = createBatch().entries;
+    emptySet = runCodec.createBatch().entries;
+    spilledLeaves = new SpilledLeaves(runCodec);
     rows = new RowBuffer(stateCodec.hasTexts());
   }
 
@@ -80,8 +84,9 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     helpers = new HelperThreads(threads);
   }
 
+  /** Only one thread may read the leaves that are on disk. */
   final HelperThreads getHelperThreads() {
-    return helpers;
+    return getSpilledBytes() > 0 ? HelperThreads.NONE : helpers;
   }
 
   /** Adds the value of one row. {@code text} is ignored if the values have a fixed width. */
@@ -93,7 +98,7 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
   }
 
   private void drainRows() {
-    ValueBatch batch = createBatch();
+    ValueBatch batch = runCodec.createBatch();
     rows.drainRows(sets.length, batch, group -> addBatch(group, batch));
   }
 
@@ -105,17 +110,13 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     return set == null ? emptySet : set;
   }
 
-  private ValueBatch createBatch() {
-    return new ValueBatch(runCodec.hasCounts(), runCodec.hasTexts());
-  }
-
   private void addBatch(int group, ValueBatch batch) {
     if (batch.entries.size == 0) {
       return;
     }
     ValueSet set = sets[group];
     setBytes -= set == null ? 0 : set.getMemoryBytes();
-    set = (set == null ? emptySet.createEmpty() : set).addBatch(batch, helpers);
+    set = (set == null ? emptySet.createEmpty() : set).addBatch(batch, getHelperThreads());
     setBytes += set.getSize() == 0 ? 0 : set.getMemoryBytes();
     sets[group] = set.getSize() == 0 ? null : set;
   }
@@ -137,7 +138,7 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
 
   private void addStates(WireReader reader, int[] groups, int sign) {
     ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
-    ValueBatch batch = createBatch();
+    ValueBatch batch = runCodec.createBatch();
     for (int group : groups) {
       boolean hasMore;
       do {
@@ -145,12 +146,13 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
         addBatch(group, batch);
       } while (hasMore);
     }
+    spilledLeaves.clearCache();
   }
 
   @Override
   public final void validate(WireReader reader, int groupCount, DataType type) {
     ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
-    ValueBatch batch = createBatch();
+    ValueBatch batch = runCodec.createBatch();
     for (int readCount = 0; readCount < groupCount; ) {
       readCount += decoder.readBatch(batch, 1) ? 0 : 1;
       for (int index = 0; index < batch.entries.size; index++) {
@@ -176,11 +178,16 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
 
-  /** Returns whether the group has runs, or values that take more than {@code maxSetBytes}. */
+  /** Returns whether the group's values may be on disk, or take more than {@code maxSetBytes}. */
   public final boolean isLarge(int group, int maxSetBytes) {
-    ValueSet set = getSet(group);
     return hasRuns(group)
-        || (set.getSize() > 0 && set.getMemoryBytes() - EMPTY_PAGE_BYTES > maxSetBytes);
+        || (getSpilledBytes() > 0 && getSet(group) instanceof ValueBranch)
+        || exceedsMemory(group, maxSetBytes);
+  }
+
+  private boolean exceedsMemory(int group, int maxSetBytes) {
+    ValueSet set = getSet(group);
+    return set.getSize() > 0 && set.getMemoryBytes() - EMPTY_PAGE_BYTES > maxSetBytes;
   }
 
   private boolean hasRuns(int group) {
@@ -207,7 +214,7 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
 
   private void writeSet(WireWriter writer, int group) {
     if (getSet(group) instanceof ValuePage page && page.size > 0 && !hasRuns(group)) {
-      stateCodec.writeSection(writer, page, 0, page.size);
+      stateCodec.writeSection(writer, page);
       ValueCodec.writeEnd(writer);
     } else {
       stateCodec.writeSet(writer, readPages(group));
@@ -233,48 +240,69 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
         store,
         inputs ->
             runCodec.encodeSlices(
-                mergePages(inputs.stream().map(this::readRun).toList()), store.blockBytes()));
+                new SetMerger(inputs.stream().map(this::readRun).toList(), runCodec).readPages(),
+                store.blockBytes()));
   }
 
   private Iterator<ValuePage> readPages(int group) {
-    return hasRuns(group) ? mergePages(listSources(group)) : getSet(group).listPages().iterator();
-  }
-
-  private Iterator<ValuePage> mergePages(List<Iterator<ValuePage>> sources) {
-    return Iterators.flatten(
-        new SetMerger(sources, createBatch()), range -> range.listPages().iterator());
+    return hasRuns(group)
+        ? new SetMerger(listSources(group), runCodec).readPages()
+        : getSet(group).readPages();
   }
 
   private List<Iterator<ValuePage>> listSources(int group) {
     List<Iterator<ValuePage>> sources = new ArrayList<>();
-    sources.add(getSet(group).listPages().iterator());
+    sources.add(getSet(group).readPages());
     runsByGroup.getOrDefault(group, List.of()).forEach(run -> sources.add(readRun(run)));
     return sources;
   }
 
   private Iterator<ValuePage> readRun(Run run) {
-    return Iterators.flatten(run.readBlocks(), block -> decodeSlice(block).iterator());
+    return Iterators.transform(run.readBlocks(), runCodec::decodePage);
   }
 
-  private List<ValuePage> decodeSlice(ByteBuffer slice) {
-    ValueCodec.Decoder decoder = new ValueCodec.Decoder(runCodec, new WireReader(slice));
-    List<ValuePage> pages = new ArrayList<>();
-    boolean hasMore;
-    do {
-      ValueBatch batch = createBatch();
-      hasMore = decoder.readBatch(batch, 1);
-      batch.entries.collectPages(pages);
-    } while (hasMore);
-    return pages;
+  /** Moves each set that exceeds a block to {@code store}, where it can still change. */
+  public final void spillLargeSets(BlockStore store) {
+    for (int group = 0; group < sets.length; group++) {
+      if (exceedsMemory(group, store.blockBytes())) {
+        replaceSet(group, set -> spilledLeaves.spillSet(set, store));
+      }
+    }
+  }
+
+  /** Returns the memory that {@link #loadSpilledSets} would add. */
+  public final long getSpilledBytes() {
+    return spilledLeaves.getSpilledBytes();
+  }
+
+  /** Reverses {@link #spillLargeSets}. */
+  public final void loadSpilledSets() {
+    for (int group = 0; group < sets.length && getSpilledBytes() > 0; group++) {
+      if (getSet(group) instanceof ValueBranch) {
+        replaceSet(group, spilledLeaves::loadSet);
+      }
+    }
+  }
+
+  /** Releases the blocks of {@link #spillLargeSets}. The accumulator cannot be used afterwards. */
+  public final void releaseSpilledSets() {
+    spilledLeaves.releaseAll();
+  }
+
+  private void replaceSet(int group, UnaryOperator<ValueSet> function) {
+    ValueSet replacement = function.apply(getSet(group));
+    setBytes += replacement.getMemoryBytes() - getSet(group).getMemoryBytes();
+    sets[group] = replacement;
   }
 
   @Override
   public final void load(int group, ValueVector result, int row) {
     if (hasRuns(group)) {
-      loadRanges(() -> new SetMerger(listSources(group), createBatch()), result, row);
+      loadRanges(() -> new SetMerger(listSources(group), runCodec), result, row);
     } else {
       loadSets(getSet(group), emptySet, result, row);
     }
+    spilledLeaves.clearCache();
   }
 
   @Override
@@ -286,12 +314,13 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
           () -> {
             List<Iterator<ValuePage>> sources = listSources(group);
             sources.add(other.readPages(pendingGroup));
-            return new SetMerger(sources, createBatch());
+            return new SetMerger(sources, runCodec);
           },
           result,
           row);
     } else {
       loadSets(getSet(group), other.getSet(pendingGroup), result, row);
     }
+    spilledLeaves.clearCache();
   }
 }
