@@ -683,12 +683,14 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [id, name, table, window_ms, sql, effective_time, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, window_kind, window_size_ms, sql, effective_time, rank_column, key_columns, columns]
       properties:
         id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
         table: {type: string}
-        window_ms: {$ref: "#/components/schemas/Count"}
+        window_ms: {type: integer, description: "From one window's end to the next: the step."}
+        window_kind: {enum: [tumble, hop, cumulate]}
+        window_size_ms: {type: integer, description: The length of the longest window.}
         sql: {type: string}
         effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
         rank_column: {type: [string, "null"]}
@@ -758,6 +760,18 @@ components:
               refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        views:
+          type: array
+          items:
+            type: object
+            required: [name, delay_ms, row_count, state_bytes, loading_state, stages]
+            properties:
+              name: {type: string}
+              delay_ms: {$ref: "#/components/schemas/Count"}
+              row_count: {type: integer, description: Of the latest window or step.}
+              state_bytes: {type: integer, description: The stored size of one copy of a long window's state.}
+              loading_state: {type: boolean, description: Whether an owner or standby is still loading that state.}
+              stages: {type: array, items: {type: string}}
         waiting_views:
           type: array
           description: The views whose executors fail, once for each node that reports it.

@@ -152,6 +152,7 @@ public final class Dataflow {
               queue,
               NodeMemory.create(
                   config.spillBytes(),
+                  config.maxStateBytes(),
                   config.flowControlBytes(),
                   spillArea,
                   environment.mainLoop()),

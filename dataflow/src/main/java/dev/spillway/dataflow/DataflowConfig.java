@@ -15,6 +15,7 @@ import dev.spillway.dataflow.admission.AdmissionLimits;
  * @param maxMessageBytes the size up to which contributions share an exchange message
  * @param resultChunkBytes the compressed size at which a chunk of a result ends
  * @param warmUpRoundCount synthetic windows to aggregate for each new table plan
+ * @param maxStateBytes the memory of running state, above which it moves to temporary files
  */
 public record DataflowConfig(
     long maxDelayMillis,
@@ -24,7 +25,8 @@ public record DataflowConfig(
     long spillBytes,
     int maxMessageBytes,
     int resultChunkBytes,
-    int warmUpRoundCount) {
+    int warmUpRoundCount,
+    long maxStateBytes) {
   private static final long DEFAULT_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
   public static final DataflowConfig DEFAULT =
@@ -41,10 +43,46 @@ public record DataflowConfig(
   public DataflowConfig {
     checkAtLeast("maxDelayMillis", maxDelayMillis, 1000);
     checkAtLeast("maxMemoryBytes", maxMemoryBytes, 1);
+    checkAtLeast("maxStateBytes", maxStateBytes, 1);
     checkAtLeast("maxKeysPerWindow", maxKeysPerWindow, 1);
     checkAtLeast("maxMessageBytes", maxMessageBytes, 64);
     checkAtLeast("resultChunkBytes", resultChunkBytes, 1);
     checkAtLeast("warmUpRoundCount", warmUpRoundCount, 0);
+  }
+
+  /** Gives running state one and a half times {@code spillBytes}. */
+  public DataflowConfig(
+      long maxDelayMillis,
+      long maxMemoryBytes,
+      long maxKeysPerWindow,
+      long flowControlBytes,
+      long spillBytes,
+      int maxMessageBytes,
+      int resultChunkBytes,
+      int warmUpRoundCount) {
+    this(
+        maxDelayMillis,
+        maxMemoryBytes,
+        maxKeysPerWindow,
+        flowControlBytes,
+        spillBytes,
+        maxMessageBytes,
+        resultChunkBytes,
+        warmUpRoundCount,
+        spillBytes + spillBytes / 2);
+  }
+
+  public DataflowConfig withMaxStateBytes(long value) {
+    return new DataflowConfig(
+        maxDelayMillis,
+        maxMemoryBytes,
+        maxKeysPerWindow,
+        flowControlBytes,
+        spillBytes,
+        maxMessageBytes,
+        resultChunkBytes,
+        warmUpRoundCount,
+        value);
   }
 
   public DataflowConfig withMaxDelayMillis(long value) {
@@ -56,7 +94,8 @@ public record DataflowConfig(
         spillBytes,
         maxMessageBytes,
         resultChunkBytes,
-        warmUpRoundCount);
+        warmUpRoundCount,
+        maxStateBytes);
   }
 
   public DataflowConfig withMaxMemoryBytes(long value) {
@@ -68,7 +107,8 @@ public record DataflowConfig(
         value,
         maxMessageBytes,
         resultChunkBytes,
-        warmUpRoundCount);
+        warmUpRoundCount,
+        maxStateBytes);
   }
 
   public DataflowConfig withMaxKeysPerWindow(long value) {
@@ -80,7 +120,8 @@ public record DataflowConfig(
         spillBytes,
         maxMessageBytes,
         resultChunkBytes,
-        warmUpRoundCount);
+        warmUpRoundCount,
+        maxStateBytes);
   }
 
   public DataflowConfig withSpillBytes(long value) {
@@ -92,7 +133,8 @@ public record DataflowConfig(
         value,
         maxMessageBytes,
         resultChunkBytes,
-        warmUpRoundCount);
+        warmUpRoundCount,
+        maxStateBytes);
   }
 
   public AdmissionLimits getAdmissionLimits() {

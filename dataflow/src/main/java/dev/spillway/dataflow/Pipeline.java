@@ -10,7 +10,9 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.merge.Compactor;
 import dev.spillway.dataflow.merge.MergeCoordinator;
+import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.CoverUnit;
@@ -36,6 +38,8 @@ final class Pipeline implements Exchange.Receiver {
   private final BlockServer blockServer;
   private final UnitCoordinator units;
   private final MergeCoordinator merges;
+  private final StateRegistry states;
+  private final Compactor compactor;
 
   /** Pushes from nodes that have applied more of the log than this node has. */
   private final List<Push> deferredPushes = new ArrayList<>();
@@ -57,7 +61,9 @@ final class Pipeline implements Exchange.Receiver {
     blockServer = new BlockServer(context, exchange, outbox);
     units =
         new UnitCoordinator(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
-    merges = new MergeCoordinator(context, outbox, exchange, config.resultChunkBytes());
+    states = new StateRegistry(context);
+    merges = new MergeCoordinator(context, outbox, exchange, states, config.resultChunkBytes());
+    compactor = new Compactor(context, config.resultChunkBytes());
   }
 
   int getIncarnation() {
@@ -79,6 +85,7 @@ final class Pipeline implements Exchange.Receiver {
     appliedEpoch = epoch;
     units.applyState();
     merges.applyState(isNewMembership);
+    states.applyState();
     if (merges.isOverMemoryLimit()) {
       // A commit frees memory, and the next merge must not wait for the maintenance.
       merges.limitMemory(flowControlBytes);
@@ -99,6 +106,8 @@ final class Pipeline implements Exchange.Receiver {
   void runMaintenance() {
     units.runMaintenance();
     outbox.removeCommitted();
+    states.runMaintenance();
+    compactor.runMaintenance();
     merges.resumeResults();
     merges.limitMemory(flowControlBytes);
   }
@@ -161,11 +170,13 @@ final class Pipeline implements Exchange.Receiver {
     context.memory().pool().addUsage(usage);
     units.addMemoryUsage(usage);
     merges.addMemoryUsage(usage);
+    compactor.addMemoryUsage(usage);
   }
 
   void close() {
     context.computeQueue().close();
     units.cancelAll();
+    states.close();
   }
 
   /** Starts to compute a contribution. Returns whether that is under way. */

@@ -188,6 +188,11 @@ public final class WindowMerger {
     deadLetterCount += addedDeadLetterCount;
   }
 
+  /** Adds the digest of a pane's dead letters, for a result that must agree with that pane. */
+  public void addDeadLetterDigest(long addedDigest) {
+    deadLetterDigest += addedDigest;
+  }
+
   /** Returns how many of the window's records the added contributions or candidates cover. */
   public long getRecordCount() {
     return recordCount;

@@ -53,10 +53,16 @@ final class PlanExplainer {
     addPartialOperators();
     addMergeOperators();
     text.append("\nStages\n");
-    if (StageGraph.hasPanes(view)) {
-      addStages("of each second before a window's last", StageGraph.forPane(view));
+    if (view.window().hasRunningState()) {
+      addStages("of each pane, which is at most a second of a step", StageGraph.forPane(view));
+      addStages("of each step, beside the commit of its last pane", StageGraph.forWindow(view));
+      addStages("in the background", StageGraph.forCompaction(view));
+    } else {
+      if (StageGraph.hasPanes(view)) {
+        addStages("of each second before a window's last", StageGraph.forPane(view));
+      }
+      addStages("of each window", StageGraph.forWindow(view));
     }
-    addStages("of each window", StageGraph.forWindow(view));
     PlanningBudget.retainNodes(text.length() / SizeLimit.CHARACTERS_PER_NODE);
     return text.toString();
   }
@@ -134,6 +140,9 @@ final class PlanExplainer {
     text.append("  ").append(heading).append('\n');
     for (int index = 0; index < graph.stages().size(); index++) {
       Stage stage = graph.stages().get(index);
+      if (stage.getSpread() == Stage.Spread.BY_ORIGIN && !graph.readsUnits()) {
+        continue;
+      }
       String spread =
           switch (stage.getSpread()) {
             case SINGLE -> "one merge";
@@ -160,6 +169,8 @@ final class PlanExplainer {
                 switch (input) {
                   case StageInput.Units() -> "contributions";
                   case StageInput.Panes() -> "panes";
+                  case StageInput.State() -> "running state and the step's last pane";
+                  case StageInput.Segments() -> "committed panes";
                   case StageInput.Upstream(int index) -> graph.stages().get(index).getName();
                 })
         .collect(Collectors.joining(" and "));

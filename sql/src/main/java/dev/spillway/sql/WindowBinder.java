@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlKind;
@@ -135,17 +134,7 @@ final class WindowBinder {
                   sizeMillis < stepMillis ? "; the " + stepName + " comes before the size" : ""));
     }
     long offsetMillis = operands.offset() == null ? 0 : bindOffset(operands.offset());
-    Window window = new Window(operands.kind(), sizeMillis, stepMillis, offsetMillis);
-    checkSupported(window, Objects.requireNonNullElse(operands.offset(), operands.size()));
-    return window;
-  }
-
-  private static void checkSupported(Window window, SqlNode source) {
-    if (window.hasRunningState() && !Boolean.getBoolean("spillway.longWindows")) {
-      throw new SqlException(
-          source,
-          "this window is not supported; use a TUMBLE of up to 1 minute, without an offset");
-    }
+    return new Window(operands.kind(), sizeMillis, stepMillis, offsetMillis);
   }
 
   /** Throws unless the {@code expressions} of a GROUP BY or PARTITION BY separate the windows. */

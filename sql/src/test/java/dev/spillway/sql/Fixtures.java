@@ -34,10 +34,6 @@ final class Fixtures {
                               .formatted(name, SampleFunctions.class.getName(), name))
                   .collect(Collectors.joining()));
 
-  static {
-    System.setProperty("spillway.longWindows", "true");
-  }
-
   private Fixtures() {}
 
   /** Expands {@code $windows} and {@code $group} in {@code sql}. */

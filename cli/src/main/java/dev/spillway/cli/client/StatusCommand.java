@@ -1,6 +1,7 @@
 package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -69,15 +70,35 @@ public final class StatusCommand extends ClientCommand {
       }
     }
     printTable(
-        List.of("VIEW", "TABLE", "WINDOW_MS"),
+        List.of("VIEW", "TABLE", "WINDOW", "SIZE_MS", "STEP_MS", "ROWS", "STATE_BYTES", "STAGES"),
         catalog.path("views"),
-        selectFields("name", "table", "window_ms"));
+        view -> formatView(view, status));
     for (JsonNode view : status.path("waiting_views")) {
       getOutput().printf("on node %s: %s%n", view.path("node"), view.path("message").asText());
     }
     printTable(List.of("NAMED QUERY"), catalog.path("queries"), selectFields("name"));
     printTable(
         List.of("FUNCTION", "METHOD"), catalog.path("functions"), selectFields("name", "method"));
+  }
+
+  /** A view that was created between the two requests has no status. */
+  private static List<String> formatView(JsonNode view, JsonNode status) {
+    List<String> cells =
+        new ArrayList<>(
+            selectFields("name", "table", "window_kind", "window_size_ms", "window_ms")
+                .apply(view));
+    JsonNode load =
+        status
+            .path("views")
+            .valueStream()
+            .filter(other -> other.path("name").equals(view.path("name")))
+            .findAny()
+            .orElse(MissingNode.getInstance());
+    cells.addAll(selectFields("row_count", "state_bytes").apply(load));
+    cells.add(
+        String.join(" > ", load.path("stages").valueStream().map(JsonNode::asText).toList())
+            + (load.path("loading_state").asBoolean() ? " (loading state)" : ""));
+    return cells;
   }
 
   private static Function<JsonNode, List<String>> selectFields(String... fields) {

@@ -13,9 +13,11 @@ import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingInterval;
+import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.StepWindow;
 import dev.spillway.log.state.WaitingInput;
 import dev.spillway.log.state.WaitingViews;
 import dev.spillway.transport.Clock;
@@ -119,11 +121,7 @@ public final class AdmissionController implements Admission {
           new LostInput(log.getState())
               .findRefusal(table)
               .or(() -> limits.findOverload(load, diskQuotaBytes))
-              .or(() -> limits.findDelayRefusal(load, delayMillis))
-              .or(
-                  () ->
-                      limits.findSpillRefusal(
-                          load, delayMillis, () -> computeLaterInputRatio(table)))
+              .or(() -> findLatenessRefusal(table, delayMillis))
               .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));
       sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
       sampled
@@ -132,6 +130,47 @@ public final class AdmissionController implements Admission {
           .ifPresent(refusals::add);
     }
     return List.copyOf(refusals);
+  }
+
+  private Optional<Refusal> findLatenessRefusal(TableDefinition table, long delayMillis) {
+    TableLoad load = getLoad(table);
+    return limits
+        .findDelayRefusal(load, delayMillis)
+        .or(() -> limits.findSpillRefusal(load, delayMillis, () -> computeLaterInputRatio(table)))
+        .map(
+            refusal ->
+                new Refusal(
+                    table.id(),
+                    refusal.cause(),
+                    refusal.reason() + describeLateStep(table),
+                    refusal.isClusterWide()));
+  }
+
+  /**
+   * Names the view with the oldest step that has all its input. Less input does not shorten such a
+   * step, whose cost is that of its rows.
+   */
+  private String describeLateStep(TableDefinition table) {
+    SequencerState state = log.getState();
+    long oldestEndMillis = findOldestWindowEnds().getOrDefault(table.id(), 0L);
+    for (PendingInterval interval : state.getWaitingViews().listActiveIntervals()) {
+      if (interval instanceof StepWindow step
+          && step.tableId() == table.id()
+          && step.endMillis() == oldestEndMillis
+          && step.getPanes().isEmpty()) {
+        long rowCount =
+            state
+                .getResults()
+                .findLatestWindow(step.view().id())
+                .map(PublishedWindows::getRowCount)
+                .orElse(0L);
+        return step.getLog().getHolders().isLoading()
+            ? "; the nodes are loading the state of view " + step.getName()
+            : "; view %s cannot keep up, with %d rows every %d ms: give it a longer step, a HAVING or a top-k, add nodes or memory, or drop it"
+                .formatted(step.getName(), rowCount, step.view().window().stepMillis());
+      }
+    }
+    return "";
   }
 
   private TableLoad getLoad(TableDefinition table) {

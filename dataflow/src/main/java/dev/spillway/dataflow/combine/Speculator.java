@@ -44,7 +44,7 @@ final class Speculator {
     List<ViewDefinition> views = slice.plan().views();
     if (remainingMillis <= 0
         || remainingMillis > LEAD_MILLIS
-        || views.stream().noneMatch(view -> slice.endMillis() % view.windowMillis() == 0)
+        || views.stream().noneMatch(view -> view.window().isStepBoundary(slice.endMillis()))
         || views.stream().anyMatch(Speculator::readsArrivalTime)) {
       return;
     }

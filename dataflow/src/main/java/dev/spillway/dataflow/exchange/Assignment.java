@@ -28,6 +28,8 @@ public record Assignment(SequencerState state) {
                 interval.getGeneration() == target.generation()
                     && target.stageIndex() < interval.getStages().size())
         .map(interval -> interval.getStages().get(target.stageIndex()))
+        // A step can change its key groups until it closes, which its sender has seen first.
+        .filter(stage -> stage.findPlacement().isEmpty() || target.group() < stage.getGroupCount())
         .filter(stage -> stage.isPending(target.group()))
         .orElse(null);
   }
@@ -43,6 +45,11 @@ public record Assignment(SequencerState state) {
   /** Returns the node that keeps the backups of {@code nodeId}, and repeats its late merges. */
   public Member getStandby(int nodeId) {
     return getPlacement().listStandbys(nodeId).getFirst();
+  }
+
+  /** Returns the node that repeats a late merge of running state, if another has or loads it. */
+  public Optional<Member> findStateStandby(PendingStage stage, int group) {
+    return state.getKeyGroupOwners().listHolders(stage, group).stream().skip(1).findFirst();
   }
 
   /** Returns the nodes to ask for a shard, in order of preference. */
@@ -103,6 +110,10 @@ public record Assignment(SequencerState state) {
 
   /** Returns the nodes to ask for the output of a forwarding stage, in order of preference. */
   public List<Member> listOutputProducers(PendingStage stage, int group) {
+    List<Member> holders = state.getKeyGroupOwners().listHolders(stage, group);
+    if (!holders.isEmpty()) {
+      return holders;
+    }
     List<Member> members = getPlacement().listStandbys(getOwner(stage, group).nodeId());
     Collections.rotate(members, 1);
     return members;

@@ -86,7 +86,7 @@ public final class MemoryPool {
 
   /** Opens an account for buffers of the input table {@code tableId}, which are never spilled. */
   public synchronized Account openAccount(int tableId) {
-    return new Account(tableId, Status.PINNED, Runnable::run, () -> false);
+    return new Account(tableId, Status.PINNED, Runnable::run, () -> false, MAX_STATE_BYTES);
   }
 
   /**
@@ -96,7 +96,18 @@ public final class MemoryPool {
    *     loop
    */
   public synchronized Account openAccount(int tableId, Executor executor, Spillable state) {
-    return new Account(tableId, Status.RESIDENT, executor, state);
+    return new Account(tableId, Status.RESIDENT, executor, state, MAX_STATE_BYTES);
+  }
+
+  /** As {@link #openAccount}, for state that is never sent, and so can fill the whole pool. */
+  public synchronized Account openUnboundedAccount(
+      int tableId, Executor executor, Spillable state) {
+    return new Account(tableId, Status.RESIDENT, executor, state, Long.MAX_VALUE / 2);
+  }
+
+  /** Returns the memory that is left below the limit. It is negative above it. */
+  public synchronized long getFreeBytes() {
+    return limitBytes - memoryBytes;
   }
 
   /** Returns whether {@code byteCount} more would stay within the limit or the table's share. */
@@ -159,13 +170,16 @@ public final class MemoryPool {
     private final Table table;
     private final Executor executor;
     private final Spillable state;
+    private final long maxBytes;
     private Status status = Status.CLOSED;
     private long byteCount;
     private boolean isSpilling;
     private boolean hasSpilled;
     private boolean isRetryScheduled;
 
-    private Account(int tableId, Status initialStatus, Executor executor, Spillable state) {
+    private Account(
+        int tableId, Status initialStatus, Executor executor, Spillable state, long maxBytes) {
+      this.maxBytes = maxBytes;
       this.tableId = tableId;
       this.executor = executor;
       this.state = state;
@@ -187,7 +201,7 @@ public final class MemoryPool {
         }
         // The largest state can be on a busy thread, and this one must not grow until that is free.
         boolean isUrgent = isExceededBy(table, limitBytes + limitBytes / 4);
-        if (isCandidate() && (isUrgent || byteCount > MAX_STATE_BYTES)) {
+        if (isCandidate() && (isUrgent || byteCount > maxBytes)) {
           change(Status.REQUESTED, byteCount);
         }
         reclaimMemory();
@@ -251,7 +265,7 @@ public final class MemoryPool {
     public boolean isBlocked() {
       synchronized (MemoryPool.this) {
         return status == Status.FAILED
-            && (byteCount > getBlockingBytes(MAX_STATE_BYTES)
+            && (byteCount > getBlockingBytes(maxBytes)
                 || isExceededBy(table, getBlockingBytes(limitBytes)));
       }
     }

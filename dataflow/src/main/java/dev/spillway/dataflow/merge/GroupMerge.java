@@ -8,15 +8,18 @@ import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.stage.Stage;
 import dev.spillway.engine.stage.StageInput;
 import dev.spillway.log.StageMetrics;
+import dev.spillway.log.state.Pane;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
+import dev.spillway.log.state.StepWindow;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -63,7 +66,8 @@ final class GroupMerge {
       Outbox outbox,
       Exchange exchange,
       ResultSender resultSender,
-      MergeHistory history) {}
+      MergeHistory history,
+      StateRegistry states) {}
 
   /** What the table holds and lacks. It is replaced when the table is discarded. */
   private final class Input implements PaneReader.Listener {
@@ -79,6 +83,15 @@ final class GroupMerge {
       return switch (definition) {
         case StageInput.Units() -> new UnitInput(stage, target.group());
         case StageInput.Panes() -> new PaneReader(context, interval, target.group(), table, this);
+        case StageInput.State() ->
+            new StateInput(
+                context,
+                (StepWindow) interval,
+                dependencies.states.getOrCreateReplica((StepWindow) interval, target.group()),
+                table,
+                GroupMerge.this::finishIfCovered);
+        case StageInput.Segments() ->
+            throw new IllegalArgumentException("only a Compactor merges " + target);
         case StageInput.Upstream(int index) ->
             new UpstreamInput(context, interval.getStages().get(index));
       };
@@ -230,10 +243,10 @@ final class GroupMerge {
 
   /**
    * Discards the table, unless it is complete or on the disk, and ignores contributions until
-   * {@link #resume}.
+   * {@link #resume}. The merge of a step is empty until it is complete, and so goes on.
    */
   void suspend() {
-    if (!isSuspended && !isFinished && !table.isSpilled()) {
+    if (!isSuspended && !isFinished && !table.isSpilled() && !readsState(stage)) {
       isSuspended = true;
       context.metrics().suspendedMerges.inc();
       discardedBytes = getPinnedBytes();
@@ -242,7 +255,7 @@ final class GroupMerge {
   }
 
   private void discardInput() {
-    cancel();
+    releaseInput();
     input = new Input();
     table.clear();
   }
@@ -256,12 +269,17 @@ final class GroupMerge {
 
   /** Ends the merge, whose result no longer comes from this node. */
   void close() {
-    cancel();
+    releaseInput();
     table.close();
   }
 
-  private void cancel() {
-    input.parts.forEach(MergeInput::cancel);
+  private void releaseInput() {
+    input.parts.forEach(MergeInput::release);
+  }
+
+  /** Returns whether the merges of {@code stage} get their groups from running state. */
+  static boolean readsState(PendingStage stage) {
+    return stage.getDefinition().listInputs().contains(new StageInput.State());
   }
 
   boolean isFinished() {
@@ -334,6 +352,14 @@ final class GroupMerge {
                 .getWindows()
                 .getPartitionCounts()
                 .getOrDefault(interval.outputId().definitionId(), 1);
+        if (interval instanceof Pane pane
+            && pane.isClosing()
+            && stage.findPlacement().isPresent()) {
+          table.setSuccessor(
+              merged ->
+                  dependencies.states.addLocalPane(
+                      pane, target.generation(), target.group(), merged));
+        }
         table.finish(committing, partitionCount, dependencies.resultSender, this::endMergeStep);
       }
       case Stage.Forwarding forwarding -> table.forward(forwarding, this::sendOutputs);
@@ -354,6 +380,7 @@ final class GroupMerge {
   }
 
   private void endMergeStep() {
+    releaseInput();
     trace =
         isOnCriticalPath()
             ? context.endStep(trace, DelayTrace.Step.MERGE, context.getNodeId())

@@ -8,6 +8,7 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.OutputId;
@@ -16,6 +17,7 @@ import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.StepWindow;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -71,12 +73,21 @@ public final class MergeCoordinator {
       boolean isClosed) {}
 
   public MergeCoordinator(
-      NodeContext context, Outbox outbox, Exchange exchange, int resultChunkBytes) {
+      NodeContext context,
+      Outbox outbox,
+      Exchange exchange,
+      StateRegistry states,
+      int resultChunkBytes) {
     this.context = context;
     this.exchange = exchange;
     dependencies =
         new GroupMerge.Dependencies(
-            context, outbox, exchange, new ResultSender(context, resultChunkBytes), history);
+            context,
+            outbox,
+            exchange,
+            new ResultSender(context, resultChunkBytes),
+            history,
+            states);
     owners = new OwnerMonitor(context, exchange);
     lateWindows = new LateWindowLog(context);
   }
@@ -245,7 +256,12 @@ public final class MergeCoordinator {
             dependencies,
             target,
             stage,
-            selectThread(target.outputId(), stage.getDefinition()),
+            GroupMerge.readsState(stage)
+                ? dependencies
+                    .states()
+                    .getOrCreateReplica((StepWindow) stage.getInterval(), target.group())
+                    .getThread()
+                : selectThread(target.outputId(), stage.getDefinition()),
             isHedge);
     merges.put(target, merge);
     return merge;
@@ -276,10 +292,13 @@ public final class MergeCoordinator {
     Set<PendingInterval> currentIntervals = new LinkedHashSet<>();
     Set<PendingInterval> closedIntervals = new LinkedHashSet<>();
     Map<OutputId, Long> oldestEndByOutputId = new HashMap<>();
+    // Steps can wait for their state to be loaded, and their panes must not wait with them.
+    Map<OutputId, Long> oldestStepEndByOutputId = new HashMap<>();
     progressByInterval.forEach(
         (interval, progress) -> {
           long oldestEndMillis =
-              oldestEndByOutputId.merge(interval.outputId(), interval.endMillis(), Math::min);
+              (interval instanceof StepWindow ? oldestStepEndByOutputId : oldestEndByOutputId)
+                  .merge(interval.outputId(), interval.endMillis(), Math::min);
           if (interval.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
             currentIntervals.add(interval);
             if (progress.isClosed) {

@@ -29,5 +29,6 @@ interface MergeInput {
     return false;
   }
 
-  default void cancel() {}
+  /** Ends the input, because the merge's table is encoded or discarded. Idempotent. */
+  default void release() {}
 }

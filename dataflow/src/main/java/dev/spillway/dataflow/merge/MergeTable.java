@@ -23,7 +23,9 @@ import dev.spillway.log.state.PendingStage;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -44,11 +46,15 @@ final class MergeTable {
   /** Encoding a row costs about ten times as much as ranking it. */
   private static final int MAX_INLINE_RESULT_BYTES = ComputeQueue.MAX_INLINE_TABLE_BYTES / 32;
 
+  /** A table above this share of the pool is too large to be encoded at once. */
+  private static final int HANDOVER_DIVISOR = 8;
+
   private final NodeContext context;
   private final MergeTarget target;
   private final PendingStage stage;
   private final Stage definition;
   private final PendingInterval interval;
+  private final long windowStartMillis;
 
   /** The rows that wait for the thread of an expensive view. They count as this table's state. */
   private final AtomicLong isolatedRowBytes = new AtomicLong();
@@ -75,6 +81,10 @@ final class MergeTable {
   /** Used by {@link #work} only. It holds the table from the first chunk until the last. */
   private @Nullable ResultEncoder resultEncoder;
 
+  /** The chunks of a table that has gone to the {@link #successor}. Used by {@link #work} only. */
+  private final Deque<ResultChunk> encodedChunks = new ArrayDeque<>();
+
+  private volatile @Nullable Consumer<WindowMerger> successor;
   private volatile long keyCount;
 
   /** One contribution of a {@link Stage.Forwarding} stage. */
@@ -86,6 +96,7 @@ final class MergeTable {
     this.stage = stage;
     definition = stage.getDefinition();
     interval = stage.getInterval();
+    windowStartMillis = interval.getWindowStartMillis();
     ComputeQueue queue = context.computeQueue();
     work =
         isExpensive(definition)
@@ -191,6 +202,37 @@ final class MergeTable {
     work.execute(() -> getOrCreateMerger().addCounts(recordCount, deadLetterCount));
   }
 
+  ComputeQueue.Sequence getWork() {
+    return work;
+  }
+
+  /** As {@link #add}, for a task that runs on the table's thread while it has no other work. */
+  void addOnThread(ByteBuffer rows) {
+    noteRowSize(rows);
+    merge(rows);
+  }
+
+  /** As {@link #addOnThread}. */
+  void addCountsOnThread(long recordCount, long deadLetterCount, long deadLetterDigest) {
+    getOrCreateMerger().addCounts(recordCount, deadLetterCount);
+    getOrCreateMerger().addDeadLetterDigest(deadLetterDigest);
+  }
+
+  /** As {@link #addOnThread}. */
+  void spillOnThreadAbove(long byteCount) {
+    if (account.getMemoryBytes() > byteCount) {
+      account.spillNow();
+    }
+  }
+
+  /**
+   * Makes {@link #finish} encode all chunks at once, and then pass the table to {@code consumer} on
+   * the main loop. It does neither if the table is large or spilled.
+   */
+  void setSuccessor(Consumer<WindowMerger> consumer) {
+    successor = consumer;
+  }
+
   void clear() {
     cancelReads();
     work.execute(
@@ -224,8 +266,7 @@ final class MergeTable {
         table ->
             spill.tryWriteRuns(
                 store ->
-                    committing.sortRuns(
-                        table, interval.startMillis(), interval.endMillis(), store)),
+                    committing.sortRuns(table, windowStartMillis, interval.endMillis(), store)),
         () -> sender.send(result));
   }
 
@@ -267,7 +308,7 @@ final class MergeTable {
         () ->
             forwarding.forwardRuns(
                 table,
-                interval.startMillis(),
+                windowStartMillis,
                 interval.endMillis(),
                 consumerGroups,
                 (rows, group) -> outputBlocks.get(group).add(file.appendBlock(rows))));
@@ -276,7 +317,7 @@ final class MergeTable {
   private List<Output> encodeOutputs(
       Stage.Forwarding forwarding, WindowMerger table, KeyGroups consumerGroups) {
     List<ByteBuffer> rows =
-        forwarding.forward(table, interval.startMillis(), interval.endMillis(), consumerGroups);
+        forwarding.forward(table, windowStartMillis, interval.endMillis(), consumerGroups);
     releaseState();
     return IntStream.range(0, rows.size())
         .mapToObj(group -> new Output(rows.get(group), findSpilledOutput(group)))
@@ -331,14 +372,15 @@ final class MergeTable {
   private ResultChunk encodeChunk(
       Stage.Committing committing, long expectedCount, Partitioning partitioning, int chunkBytes) {
     if (resultEncoder == null) {
+      WindowMerger table = takeMerger(expectedCount);
       resultEncoder =
-          committing.finish(
-              takeMerger(expectedCount),
-              interval.startMillis(),
-              interval.endMillis(),
-              partitioning);
+          committing.finish(table, windowStartMillis, interval.endMillis(), partitioning);
+      handOver(table, resultEncoder, chunkBytes);
     }
-    ResultChunk chunk = resultEncoder.encodeChunk(chunkBytes);
+    ResultChunk chunk =
+        encodedChunks.isEmpty()
+            ? resultEncoder.encodeChunk(chunkBytes)
+            : encodedChunks.removeFirst();
     if (chunk.isLast()) {
       resultEncoder = null;
       releaseState();
@@ -346,9 +388,23 @@ final class MergeTable {
     return chunk;
   }
 
+  private void handOver(WindowMerger table, ResultEncoder encoder, int chunkBytes) {
+    Consumer<WindowMerger> consumer = successor;
+    if (consumer != null
+        && !spill.hasRuns()
+        && table.getMemoryBytes() <= context.memory().pool().getLimitBytes() / HANDOVER_DIVISOR) {
+      do {
+        encodedChunks.add(encoder.encodeChunk(chunkBytes));
+      } while (!encodedChunks.getLast().isLast());
+      context.mainLoop().execute(() -> consumer.accept(table));
+    }
+  }
+
   private WindowMerger takeMerger(long expectedCount) {
     WindowMerger table = getOrCreateMerger();
-    RecordCounts.check(target, table.getRecordCount(), expectedCount);
+    if (interval.isRecordCountKnown()) {
+      RecordCounts.check(target, table.getRecordCount(), expectedCount);
+    }
     merger = null;
     return table;
   }

@@ -13,14 +13,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
  * Tells a standby that an owner has stopped. While a closed window waits for results, each node
- * sends heartbeats to its standby. So a long merge is not taken for a stall.
+ * sends heartbeats to its standby, and to those that share its running state. So a long merge is
+ * not taken for a stall.
  *
  * <p>Silence is counted in polls, not in time, so that a pause of the standby itself is none.
  */
@@ -42,6 +45,9 @@ final class OwnerMonitor {
     final int generation;
     final Map<Integer, List<MergeTarget>> targetsByOwnerId = new TreeMap<>();
     final Map<Integer, Integer> silentPollsByOwnerId = new HashMap<>();
+
+    /** The standbys of this node's own merges of running state. */
+    final Set<Integer> stateStandbyIds = new TreeSet<>();
 
     int pollCount;
 
@@ -105,10 +111,11 @@ final class OwnerMonitor {
     }
     if (isHeartbeatDue) {
       pollsSinceHeartbeat = 0;
-      int standbyId = assignment.getStandby(context.getNodeId()).nodeId();
-      if (standbyId != context.getNodeId()) {
-        exchange.sendHeartbeat(standbyId, context.getState().getTimeMillis());
-      }
+      Set<Integer> standbyIds = new TreeSet<>();
+      standbyIds.add(assignment.getStandby(context.getNodeId()).nodeId());
+      watches.values().forEach(watch -> standbyIds.addAll(watch.stateStandbyIds));
+      standbyIds.remove(context.getNodeId());
+      standbyIds.forEach(id -> exchange.sendHeartbeat(id, context.getState().getTimeMillis()));
     }
   }
 
@@ -120,13 +127,19 @@ final class OwnerMonitor {
         .collect(Collectors.toSet());
   }
 
-  private static Watch createWatch(
+  private Watch createWatch(
       PendingInterval interval, Set<Integer> ownerIds, Assignment assignment) {
     Watch watch = new Watch(interval.getGeneration());
     for (PendingStage stage : interval.getStages()) {
       for (MergeTarget target : MergeTarget.listAll(stage)) {
         int ownerId = assignment.getOwner(stage, target.group()).nodeId();
-        if (ownerIds.contains(ownerId)) {
+        Optional<Integer> stateStandbyId =
+            assignment.findStateStandby(stage, target.group()).map(Member::nodeId);
+        if (ownerId == context.getNodeId()) {
+          stateStandbyId.ifPresent(watch.stateStandbyIds::add);
+        } else if (stateStandbyId
+            .map(id -> id == context.getNodeId())
+            .orElse(ownerIds.contains(ownerId))) {
           watch.targetsByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(target);
         }
       }

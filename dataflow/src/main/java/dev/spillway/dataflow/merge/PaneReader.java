@@ -88,7 +88,7 @@ final class PaneReader implements MergeInput {
   }
 
   @Override
-  public void cancel() {
+  public void release() {
     isCancelled = true;
   }
 

@@ -19,13 +19,17 @@ import java.util.stream.IntStream;
  * @param expensive merge the views with expensive calls after the aggregate
  * @param spill merges and sorts the runs of spilled tables
  * @param merge merge and encode all other outputs
+ * @param state keep running state up to date, and finish its steps
+ * @param background load running state, and compact its segments
  */
 public record ComputeThreads(
     Scheduler combine,
     Scheduler rank,
     ViewThreads expensive,
     Scheduler spill,
-    List<Scheduler> merge) {
+    List<Scheduler> merge,
+    List<Scheduler> state,
+    List<Scheduler> background) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
@@ -37,9 +41,16 @@ public record ComputeThreads(
         threadFactory.apply("rank"),
         new ViewThreads(threadFactory),
         threadFactory.apply("spill"),
-        IntStream.range(0, mergeCount)
-            .mapToObj(index -> threadFactory.apply("merge-" + index))
-            .toList());
+        startPool("merge-", mergeCount, threadFactory),
+        startPool("state-", mergeCount, threadFactory),
+        startPool("background-", mergeCount, threadFactory));
+  }
+
+  private static List<Scheduler> startPool(
+      String namePrefix, int count, Function<String, Scheduler> threadFactory) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> threadFactory.apply(namePrefix + index))
+        .toList();
   }
 
   /**

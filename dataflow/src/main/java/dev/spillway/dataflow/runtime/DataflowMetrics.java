@@ -2,6 +2,7 @@ package dev.spillway.dataflow.runtime;
 
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 
 /** The metrics of the merge. */
@@ -16,6 +17,9 @@ public final class DataflowMetrics {
   public final Counter suspendedMerges;
   public final Counter hedgedMerges;
   public final Counter spilledBytes;
+  public final Counter reloadedStates;
+  public final Gauge stateBytes;
+  public final Gauge stateGroups;
   public final WindowTimeline timeline = new WindowTimeline();
 
   public DataflowMetrics(PrometheusRegistry registry) {
@@ -62,6 +66,30 @@ public final class DataflowMetrics {
             registry,
             "spillway_merge_hedges_total",
             "Merges that this node started in place of a late owner");
+    reloadedStates =
+        createCounter(
+            registry,
+            "spillway_state_reloads_total",
+            "Key groups of running state that this node discarded and loaded again");
+    stateBytes =
+        createViewGauge(
+            registry,
+            "spillway_state_memory_bytes",
+            "Running state in this node's memory, as owner or standby");
+    stateGroups =
+        createViewGauge(
+            registry,
+            "spillway_state_groups",
+            "Groups of running state on this node, as owner or standby");
+  }
+
+  private static Gauge createViewGauge(PrometheusRegistry registry, String name, String help) {
+    return Gauge.builder()
+        .name(name)
+        .help(help)
+        .labelNames("view")
+        .withoutExemplars()
+        .register(registry);
   }
 
   private static Counter createCounter(

@@ -109,6 +109,23 @@ public record ViewDefinition(
     return hasFinishedCandidates() ? withFinishedAggregates() : this;
   }
 
+  /** Returns a copy that aggregates as {@code other} does, whose aggregates have the same types. */
+  public ViewDefinition withAggregateOf(ViewDefinition other) {
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        other.tableId,
+        other.window,
+        other.unnest,
+        other.filter,
+        other.groupKeys,
+        other.aggregates,
+        having,
+        topK,
+        outputs);
+  }
+
   public OutputId getOutputId() {
     return new OutputId.Rows(id);
   }

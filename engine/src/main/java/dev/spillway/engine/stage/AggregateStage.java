@@ -2,10 +2,10 @@ package dev.spillway.engine.stage;
 
 import dev.spillway.engine.plan.ViewDefinition;
 
-/** Merges a window's panes and last units, and commits the rows of each key group. */
+/** Merges the groups of a window, and commits the rows of each key group. */
 final class AggregateStage extends ViewStage implements Stage.Committing {
-  AggregateStage(ViewDefinition view) {
-    super("aggregate", view, new StageInput.Units(), new StageInput.Panes());
+  AggregateStage(ViewDefinition view, StageInput... inputs) {
+    super("aggregate", view, inputs);
   }
 
   @Override

@@ -8,10 +8,10 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 
-/** Merges a window's panes and last units, and forwards the best groups of each key group. */
+/** Merges the groups of a window, and forwards the best groups of each key group. */
 final class CandidateStage extends ViewStage implements Stage.Forwarding {
-  CandidateStage(ViewDefinition view) {
-    super("candidates", view, new StageInput.Units(), new StageInput.Panes());
+  CandidateStage(ViewDefinition view, StageInput... inputs) {
+    super("candidates", view, inputs);
   }
 
   @Override

@@ -8,10 +8,10 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
 import java.util.List;
 
-/** Merges the units of one second of a longer window, and commits their unfinalized groups. */
+/** Merges a part of a longer window, and commits its unfinalized groups. */
 final class PaneStage extends ViewStage implements Stage.Committing {
-  PaneStage(ViewDefinition view) {
-    super("pane", view, new StageInput.Units());
+  PaneStage(String name, ViewDefinition view, StageInput input) {
+    super(name, view, input);
   }
 
   @Override

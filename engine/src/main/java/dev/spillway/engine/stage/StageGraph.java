@@ -2,6 +2,7 @@ package dev.spillway.engine.stage;
 
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The stages of one kind of interval. A stage's index identifies it in messages, and stored results
@@ -13,12 +14,19 @@ public record StageGraph(List<Stage> stages) {
   /** A window commits its state at each multiple of this time before its end. */
   public static final long PANE_MILLIS = 1000;
 
+  /** With running state, this is the graph of one step. */
   public static StageGraph forWindow(ViewDefinition view) {
+    return view.window().hasRunningState()
+        ? forRows(view.withFinishedAggregates(), new StageInput.State())
+        : forRows(view, new StageInput.Units(), new StageInput.Panes());
+  }
+
+  private static StageGraph forRows(ViewDefinition view, StageInput... inputs) {
     Stage deadLetters = new DeadLetterStage(view.id(), true);
     return new StageGraph(
         view.getDistribution().isRanked()
-            ? List.of(new CandidateStage(view), new RankingStage(view, 0), deadLetters)
-            : List.of(new AggregateStage(view), deadLetters));
+            ? List.of(new CandidateStage(view, inputs), new RankingStage(view, 0), deadLetters)
+            : List.of(new AggregateStage(view, inputs), deadLetters));
   }
 
   /** Returns whether a window of {@code view} can extend over the end of a pane. */
@@ -27,11 +35,35 @@ public record StageGraph(List<Stage> stages) {
   }
 
   public static StageGraph forPane(ViewDefinition view) {
-    return new StageGraph(List.of(new PaneStage(view), new DeadLetterStage(view.id(), true)));
+    return forGroups(new PaneStage("pane", view, new StageInput.Units()), view);
+  }
+
+  public static StageGraph forCompaction(ViewDefinition view) {
+    return forGroups(new PaneStage("compaction", view, new StageInput.Segments()), view);
+  }
+
+  private static StageGraph forGroups(PaneStage stage, ViewDefinition view) {
+    return new StageGraph(List.of(stage, new DeadLetterStage(view.id(), true)));
+  }
+
+  /** Returns the stages that the groups of {@code view} pass on their way to its rows. */
+  public static List<String> listStageNames(ViewDefinition view) {
+    boolean hasPanes = hasPanes(view) || view.window().hasRunningState();
+    return Stream.concat(
+            hasPanes ? forPane(view).stages.stream() : Stream.empty(),
+            forWindow(view).stages.stream())
+        .filter(stage -> stage.findView().isPresent())
+        .map(Stage::getName)
+        .toList();
   }
 
   public static StageGraph forDeadLetters(int tableId) {
     return new StageGraph(List.of(new DeadLetterStage(tableId, false)));
+  }
+
+  /** Returns whether the interval has input of its own, without which it has no dead letters. */
+  public boolean readsUnits() {
+    return stages.getFirst().listInputs().contains(new StageInput.Units());
   }
 
   /** Returns the index of the stage that reads the forwarding stage at {@code stageIndex}. */

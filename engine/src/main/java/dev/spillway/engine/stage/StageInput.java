@@ -8,6 +8,15 @@ public sealed interface StageInput {
   /** The committed state of the merge's key group in each of the window's panes. */
   record Panes() implements StageInput {}
 
+  /**
+   * The finished groups of the view's running state at the end of a step, as far as they can be in
+   * its rows.
+   */
+  record State() implements StageInput {}
+
+  /** The committed groups of consecutive spans of the view's input. */
+  record Segments() implements StageInput {}
+
   /** One contribution from each group of an earlier, {@link Stage.Forwarding} stage. */
   record Upstream(int stageIndex) implements StageInput {}
 }

@@ -1,8 +1,10 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,9 +49,14 @@ final class CatalogSwitch {
 
   private record ViewChange(
       OutputState output, ViewDefinition view, long earliestMillis, boolean isEarly) {
-    /** Returns the length of the version at {@code timeMillis}, and the new one. */
-    Stream<Long> getWindowLengths(long timeMillis) {
-      return Stream.of(output.getVersion(timeMillis).windowMillis(), view.windowMillis());
+    /**
+     * Returns the windows that must have a boundary at the switch: those of the version at {@code
+     * timeMillis}, and the new ones unless they have running state, which can begin inside a step.
+     */
+    Stream<Window> streamWindows(long timeMillis) {
+      return Stream.concat(
+          output.getVersion(timeMillis).view().stream().map(ViewDefinition::window),
+          Stream.of(view.window()).filter(window -> !window.hasRunningState()));
     }
   }
 
@@ -100,7 +107,10 @@ final class CatalogSwitch {
                         + " separate scripts")
                     .formatted(
                         changes.stream().map(change -> change.view.name()).toList(),
-                        listWindowLengths(changes, Long.MAX_VALUE).distinct().toList()));
+                        streamWindows(changes, Long.MAX_VALUE)
+                            .map(Window::stepMillis)
+                            .distinct()
+                            .toList()));
   }
 
   void apply() {
@@ -147,7 +157,7 @@ final class CatalogSwitch {
       ViewDefinition scheduled = output.getVersion(versionMillis).view().orElseThrow();
       if (entryVersion < 8
           || !scheduled.sql().equals(view.sql())
-          || scheduled.windowMillis() != view.windowMillis()
+          || !scheduled.window().equals(view.window())
           || scheduled.tableId() != view.tableId()) {
         break;
       }
@@ -195,7 +205,8 @@ final class CatalogSwitch {
             switchMillis,
             output
                 .getVersion(switchMillis - 1)
-                .createSuccessor(change.view, settings, entryVersion));
+                .createSuccessor(change.view, settings, entryVersion)
+                .withStateStart(getStateStart(output, change.view, switchMillis)));
       } else {
         output.switchVersion(
             change.earliestMillis,
@@ -204,6 +215,39 @@ final class CatalogSwitch {
       }
     }
     return switchMillis;
+  }
+
+  /** Running state begins again at the switch, unless the new version can continue it. */
+  private long getStateStart(OutputState output, ViewDefinition view, long switchMillis) {
+    if (!view.window().hasRunningState()) {
+      return 0;
+    }
+    // The log of the first unpublished step has only what that step's present version needs.
+    OutputState.Version previous =
+        output.getVersion(
+            switchMillis > output.getNextWindowStart() ? switchMillis - 1 : switchMillis);
+    return hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)
+        ? previous.stateStartMillis()
+        : switchMillis;
+  }
+
+  /** Compares columns by their names and types, because the table may have reordered them. */
+  private boolean hasSameAggregate(
+      ViewDefinition previous, ViewDefinition view, long switchMillis) {
+    TableInput input = tables.get(view.tableId());
+    if (previous.tableId() != view.tableId() || input == null) {
+      return false;
+    }
+    // A scheduled change of the columns leaves it open for which ones an earlier version was made.
+    if (input.getColumnSwitchMillis() >= switchMillis
+        && !current.findView(view.id()).equals(Optional.of(previous))) {
+      return false;
+    }
+    Map<Integer, Column> columns =
+        ViewColumns.getUsedColumns(previous, current.findTable(view.tableId()).orElseThrow());
+    TableDefinition table = next.findTable(view.tableId()).orElseThrow();
+    return table.columns().containsAll(columns.values())
+        && ViewColumns.rebindView(previous, columns, table).hasSameAggregate(view);
   }
 
   /** Searches the intervals between the starts of scheduled versions, in time order. */
@@ -220,12 +264,10 @@ final class CatalogSwitch {
           endMillis = Math.min(endMillis, change.output.getVersionEnd(startMillis));
         }
       }
-      BigInteger period = computePeriod(changes, startMillis);
-      if (period.compareTo(BigInteger.valueOf(MAX_PERIOD.toMillis())) <= 0) {
-        long switchMillis = Math.ceilDiv(startMillis, period.longValue()) * period.longValue();
-        if (switchMillis <= endMillis) {
-          return OptionalLong.of(switchMillis);
-        }
+      OptionalLong switchMillis =
+          findCommonBoundary(streamWindows(changes, startMillis).toList(), startMillis);
+      if (switchMillis.isPresent() && switchMillis.getAsLong() <= endMillis) {
+        return switchMillis;
       }
       startMillis = endMillis;
     }
@@ -268,17 +310,35 @@ final class CatalogSwitch {
     return table == null ? 0 : table.getEarliestSwitchMillis();
   }
 
-  private Stream<Long> listWindowLengths(List<ViewChange> changes, long timeMillis) {
+  private Stream<Window> streamWindows(List<ViewChange> changes, long timeMillis) {
     return changes.stream()
         .flatMap(
-            change ->
-                change.getWindowLengths(entryVersion > 4 ? timeMillis : change.earliestMillis));
+            change -> change.streamWindows(entryVersion > 4 ? timeMillis : change.earliestMillis));
   }
 
-  /** Returns the least common multiple of the window lengths. */
-  private BigInteger computePeriod(List<ViewChange> changes, long timeMillis) {
-    return listWindowLengths(changes, timeMillis)
-        .map(BigInteger::valueOf)
-        .reduce(BigInteger.ONE, (left, right) -> left.multiply(right).divide(left.gcd(right)));
+  /**
+   * Returns the first time from {@code startMillis} at which a step of each of {@code windows}
+   * ends. There is none if such times are rarer than both once a day and the longest step.
+   */
+  private static OptionalLong findCommonBoundary(List<Window> windows, long startMillis) {
+    long maxPeriod =
+        windows.stream().mapToLong(Window::stepMillis).reduce(MAX_PERIOD.toMillis(), Math::max);
+    long timeMillis = startMillis;
+    long period = 1;
+    for (Window window : windows) {
+      // The boundaries of the windows so far are timeMillis plus the multiples of period.
+      BigInteger step = BigInteger.valueOf(window.stepMillis());
+      long divisor = step.gcd(BigInteger.valueOf(period)).longValue();
+      long distance = window.getStepEnd(timeMillis - 1) - timeMillis;
+      long factor = window.stepMillis() / divisor;
+      if (distance % divisor != 0 || factor > maxPeriod / period) {
+        return OptionalLong.empty();
+      }
+      long inverse =
+          BigInteger.valueOf(period / divisor).modInverse(BigInteger.valueOf(factor)).longValue();
+      timeMillis += distance / divisor * inverse % factor * period;
+      period *= factor;
+    }
+    return OptionalLong.of(timeMillis);
   }
 }

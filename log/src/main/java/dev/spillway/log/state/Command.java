@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.VirtualGroupRange;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -171,6 +172,10 @@ public sealed interface Command {
 
   /** Releases a backup's hold, if it still exists. */
   record EndBackup(long backupId) implements Command {}
+
+  /** Replaces the key groups of a view's running state that a node has in memory. */
+  record ReportLoadedState(int incarnation, int viewId, List<VirtualGroupRange> ranges)
+      implements Command {}
 
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}

@@ -108,6 +108,10 @@ final class CommandCodec {
       case Command.StartBackup(long backupId) -> writer.writeByte(110).writeLong(backupId);
       case Command.RenewBackup(long backupId) -> writer.writeByte(111).writeLong(backupId);
       case Command.EndBackup(long backupId) -> writer.writeByte(112).writeLong(backupId);
+      case Command.ReportLoadedState report ->
+          StateHolders.writeRanges(
+              report.ranges(),
+              writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
@@ -232,6 +236,9 @@ final class CommandCodec {
       case 110 -> new Command.StartBackup(reader.readLong());
       case 111 -> new Command.RenewBackup(reader.readLong());
       case 112 -> new Command.EndBackup(reader.readLong());
+      case 100 ->
+          new Command.ReportLoadedState(
+              reader.readVarInt(), reader.readVarInt(), StateHolders.readRanges(reader));
       case 13 -> new Command.Barrier();
       case 20 ->
           new Command.ArchiveResults(

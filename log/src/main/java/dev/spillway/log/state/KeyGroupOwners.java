@@ -4,12 +4,15 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Says into how many key groups new windows are divided, and which node merges each. Immutable.
@@ -29,6 +32,9 @@ public final class KeyGroupOwners {
   private final int partitionCount;
   private final Membership membership;
   private final List<Member> ownerBySlot;
+
+  /** A cache of {@link #selectHolders}. */
+  private final Map<Integer, List<Member>> holdersBySlot = new ConcurrentHashMap<>();
 
   private KeyGroupOwners(int partitionCount, Membership membership, List<Member> ownerBySlot) {
     this.partitionCount = partitionCount;
@@ -58,6 +64,10 @@ public final class KeyGroupOwners {
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
   public Member getOwner(PendingStage stage, int group) {
+    List<Member> holders = listHolders(stage, group);
+    if (!holders.isEmpty()) {
+      return holders.getFirst();
+    }
     int definitionId = stage.getInterval().outputId().definitionId();
     int rotation = definitionId - stage.getIndex();
     return switch (stage.getDefinition().getSpread()) {
@@ -68,14 +78,69 @@ public final class KeyGroupOwners {
   }
 
   /**
+   * Returns the live nodes that have the running state of a group, or are loading it, in order of
+   * preference. A slow node that has it comes before one that must load it. Returns none for a
+   * stage without such state.
+   */
+  public List<Member> listHolders(PendingStage stage, int group) {
+    StatePlacement placement = stage.findPlacement().orElse(null);
+    if (placement == null) {
+      return List.of();
+    }
+    List<Integer> loaded = placement.holdersByGroup().get(group);
+    return Stream.concat(
+            loaded.stream().flatMap(id -> membership.findByIncarnation(id).stream()),
+            listAssignedHolders(stage.getInterval().outputId().definitionId(), group).stream())
+        .distinct()
+        .sorted(
+            Comparator.comparing(Member::isSilent)
+                .thenComparing(member -> !loaded.contains(member.incarnation()))
+                .thenComparing(member -> loaded.contains(member.incarnation()) && !member.isWarm()))
+        .toList();
+  }
+
+  /**
+   * Returns the owner and the standby that should keep a key group of a view's running state: the
+   * node of its slot and the next one, in another zone if there is one. Nodes that are down or
+   * draining are left out. Slow ones are not, because moving the state would cost more.
+   */
+  public List<Member> listAssignedHolders(int viewId, int keyGroup) {
+    return ownerBySlot.isEmpty()
+        ? List.of()
+        : holdersBySlot.computeIfAbsent(
+            Math.floorMod(getSlot(viewId, keyGroup), ownerBySlot.size()), this::selectHolders);
+  }
+
+  private List<Member> selectHolders(int slot) {
+    PlacementPolicy policy = membership.getPlacement();
+    List<Member> ring =
+        policy.listRingFrom(ownerBySlot.get(slot).nodeId()).stream()
+            .filter(Member::isActive)
+            .toList();
+    return Stream.concat(
+            ring.stream().limit(1),
+            ring.stream()
+                .skip(1)
+                .sorted(
+                    Comparator.comparing(
+                        member -> policy.isSameZone(ring.getFirst().nodeId(), member.nodeId())))
+                .limit(1))
+        .toList();
+  }
+
+  /**
    * Returns the live owner of a key group. Each view has its own {@code rotation}, which is its id
    * in its first stage, so that no node has the larger share in all of them. It applies only to the
    * slots that always exist, so that a change of their number does not move the other groups.
    */
   public Member getKeyGroupOwner(int rotation, int keyGroup) {
-    int slot =
-        keyGroup < partitionCount ? Math.floorMod(rotation + keyGroup, partitionCount) : keyGroup;
-    return getSlotOwner(slot, rotation);
+    return getSlotOwner(getSlot(rotation, keyGroup), rotation);
+  }
+
+  private int getSlot(int rotation, int keyGroup) {
+    return keyGroup < partitionCount
+        ? Math.floorMod(rotation + keyGroup, partitionCount)
+        : keyGroup;
   }
 
   /**

@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * windows before and after them are published as usual.
  */
 public record LostInput(SequencerState state) {
+  /** A step needs no segment that its owners have in memory, which shows in its being on time. */
+  private static final long MAX_STEP_DELAY_MILLIS = 2_000;
+
   /** What an interval needs in order to complete. */
   private enum Damage {
     NONE,
@@ -70,7 +73,11 @@ public record LostInput(SequencerState state) {
     for (PendingInterval interval : streamClosedIntervals().toList()) {
       Damage damage =
           interval.getWindow().tableId() == tableId ? findDamage(interval) : Damage.NONE;
-      if (damage == Damage.INPUT) {
+      if (damage == Damage.INPUT && interval instanceof StepWindow step) {
+        StateSegment lost = findLostSegment(step).orElseThrow();
+        state.getWindows().skipState(step, lost.startMillis(), lost.endMillis());
+        hasSkipped = true;
+      } else if (damage == Damage.INPUT) {
         state.getWindows().skipInterval(interval);
         hasSkipped = true;
       } else if (damage == Damage.RESULTS) {
@@ -101,11 +108,24 @@ public record LostInput(SequencerState state) {
     if (interval.isComplete() && !lacksResult) {
       return Damage.NONE;
     }
+    if (interval instanceof StepWindow step
+        && state.getTimeMillis() - step.endMillis() > MAX_STEP_DELAY_MILLIS
+        && findLostSegment(step).isPresent()) {
+      return Damage.INPUT;
+    }
     boolean lacksInput =
         interval.getSlices().stream()
             .flatMap(slice -> slice.listChunks().stream())
             .anyMatch(chunk -> isUnreadable(chunk.chunkId()));
     return lacksInput ? Damage.INPUT : lacksResult ? Damage.RESULTS : Damage.NONE;
+  }
+
+  /** Returns the latest segment in the window of {@code step} that has an unreadable chunk. */
+  private Optional<StateSegment> findLostSegment(StepWindow step) {
+    return step.getLog().getSegmentsAfter(step.getWindowStartMillis()).stream()
+        .takeWhile(segment -> segment.startMillis() < step.endMillis())
+        .filter(segment -> segment.streamChunkIds().anyMatch(this::isUnreadable))
+        .reduce((_, later) -> later);
   }
 
   private boolean hasUnreadableResult(PendingInterval interval) {

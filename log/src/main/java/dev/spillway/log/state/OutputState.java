@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -18,9 +19,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The window progress of one view, or of one table's dead letters. */
 final class OutputState {
+  private static final int MAX_STEPS_AHEAD = 16;
 
   private final OutputId id;
   private final String name;
@@ -35,6 +38,9 @@ final class OutputState {
   private long nextWindowStart;
   private LostHistory lostHistory = LostHistory.NONE;
 
+  /** It exists from the first version with running state. */
+  private @Nullable StateLog stateLog;
+
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
    *
@@ -43,6 +49,9 @@ final class OutputState {
    *     the view's earlier versions. It is empty if a row's result group selects it
    * @param partitionKeyTypes the earlier types of those keys, or none if the present ones give the
    *     same hash
+   * @param windowMillis the length of a window, or of a step
+   * @param stateStartMillis when its running state began, which can be in an earlier version. It is
+   *     0 if its table had no input before, or if it has no such state
    */
   record Version(
       int tableId,
@@ -50,7 +59,18 @@ final class OutputState {
       int partitionCount,
       Optional<ViewDefinition> view,
       List<Integer> partitionKeys,
-      List<DataType> partitionKeyTypes) {
+      List<DataType> partitionKeyTypes,
+      long stateStartMillis) {
+    Version(
+        int tableId,
+        long windowMillis,
+        int partitionCount,
+        Optional<ViewDefinition> view,
+        List<Integer> partitionKeys,
+        List<DataType> partitionKeyTypes) {
+      this(tableId, windowMillis, partitionCount, view, partitionKeys, partitionKeyTypes, 0);
+    }
+
     static Version forView(ViewDefinition view, ClusterSettings settings) {
       return new Version(
           view.tableId(),
@@ -109,14 +129,45 @@ final class OutputState {
           types);
     }
 
-    /** Returns the start of the window of {@code timeMillis}, if no time is lost. */
+    boolean hasRunningState() {
+      return view.isPresent() && view.get().window().hasRunningState();
+    }
+
+    Version withStateStart(long startMillis) {
+      return new Version(
+          tableId,
+          windowMillis,
+          partitionCount,
+          view,
+          partitionKeys,
+          partitionKeyTypes,
+          startMillis);
+    }
+
+    /** Returns the start of the window or step of {@code timeMillis}, if no time is lost. */
     long alignStart(long timeMillis) {
-      return timeMillis - Math.floorMod(timeMillis, windowMillis);
+      return view.isPresent()
+          ? view.get().window().getStepStart(timeMillis)
+          : timeMillis - Math.floorMod(timeMillis, windowMillis);
     }
 
     /** The counterpart of {@link #alignStart}. */
     long alignEnd(long timeMillis) {
       return alignStart(timeMillis) + windowMillis;
+    }
+
+    /** Panes are cut at each whole second, and at the end of each window or step. */
+    long alignPaneStart(long timeMillis) {
+      return Math.max(alignStart(timeMillis), floorToSecond(timeMillis));
+    }
+
+    /** The counterpart of {@link #alignPaneStart}. */
+    long alignPaneEnd(long timeMillis) {
+      return Math.min(alignEnd(timeMillis), floorToSecond(timeMillis) + StageGraph.PANE_MILLIS);
+    }
+
+    private static long floorToSecond(long timeMillis) {
+      return timeMillis - Math.floorMod(timeMillis, StageGraph.PANE_MILLIS);
     }
 
     Version withView(ViewDefinition other) {
@@ -126,7 +177,8 @@ final class OutputState {
           partitionCount,
           Optional.of(other),
           partitionKeys,
-          partitionKeyTypes);
+          partitionKeyTypes,
+          stateStartMillis);
     }
 
     private boolean usesOnlyFirstPartition() {
@@ -136,12 +188,13 @@ final class OutputState {
     }
 
     /**
-     * Returns the first window that has not ended and does not start before {@code earliestMillis}.
+     * Returns the first window that has not ended and does not start before {@code earliestMillis},
+     * which is 0 for a table without input. Running state can start with any pane of a step.
      */
     long getFirstWindowStart(long earliestMillis, long nowMillis) {
-      return windowMillis
-          * Math.max(
-              Math.floorDiv(nowMillis, windowMillis), Math.ceilDiv(earliestMillis, windowMillis));
+      return hasRunningState() && earliestMillis != 0
+          ? Math.max(alignPaneStart(nowMillis), alignPaneEnd(earliestMillis - 1))
+          : Math.max(alignStart(nowMillis), alignEnd(earliestMillis - 1));
     }
 
     /** A view that equals the one in {@code catalog} shares its memory. */
@@ -153,14 +206,15 @@ final class OutputState {
           PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom))
               .map(view -> catalog.findView(view.id()).filter(view::equals).orElse(view)),
           reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of(),
-          reader.getVersion() > 6 ? reader.readList(DataType::readFrom) : List.of());
+          reader.getVersion() > 6 ? reader.readList(DataType::readFrom) : List.of(),
+          reader.getVersion() > 8 ? reader.readVarLong() : 0);
     }
 
     private void writeTo(WireWriter writer) {
       writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(partitionCount);
       writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
       writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
-      writer.writeList(partitionKeyTypes, DataType::writeTo);
+      writer.writeList(partitionKeyTypes, DataType::writeTo).writeVarLong(stateStartMillis);
     }
   }
 
@@ -169,6 +223,60 @@ final class OutputState {
     this.name = name;
     versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
+  }
+
+  /** Returns an output whose first window starts at or after {@code earliestMillis}. */
+  static OutputState create(
+      OutputId id, String name, Version version, long earliestMillis, long nowMillis) {
+    long startMillis = version.getFirstWindowStart(earliestMillis, nowMillis);
+    boolean lacksInput = version.hasRunningState() && earliestMillis != 0;
+    return new OutputState(
+        id, name, version.withStateStart(lacksInput ? startMillis : 0), startMillis);
+  }
+
+  Optional<StateLog> findStateLog() {
+    return Optional.ofNullable(stateLog);
+  }
+
+  /** Creates the log once a version needs it. */
+  void openStateLog(KeyGroups keyGroups) {
+    if (stateLog == null && versions.values().stream().anyMatch(Version::hasRunningState)) {
+      stateLog = new StateLog(this, keyGroups);
+    }
+  }
+
+  /** Returns the starts of the windows from {@code timeMillis}, if they have running state. */
+  Optional<WindowStarts> findWindowStarts(long timeMillis) {
+    Version version = getVersion(timeMillis);
+    if (stateLog == null || !version.hasRunningState()) {
+      return Optional.empty();
+    }
+    long restartMillis =
+        Math.max(
+            lostHistory.findPreviousEnd(timeMillis),
+            stateLog.getRestartBefore(getWindowEnd(timeMillis)));
+    return Optional.of(
+        new WindowStarts(
+            version.view.orElseThrow().window(),
+            Math.max(version.stateStartMillis, restartMillis)));
+  }
+
+  /**
+   * Creates the intervals of the next closed steps that have no input, but whose windows have. They
+   * are computed ahead of their publication, so that each does not wait for the previous commit.
+   */
+  void createStepsWithoutInput(long nowMillis) {
+    long startMillis = nextWindowStart;
+    for (int count = 0; stateLog != null && count < MAX_STEPS_AHEAD; count++) {
+      Step step = stateLog.findStepFrom(startMillis).orElse(null);
+      if (step == null || step.endMillis() > nowMillis) {
+        return;
+      }
+      if (!pendingWindows.containsKey(step.startMillis()) && stateLog.hasEarlierInput(step)) {
+        getOrCreateWindow(step.startMillis(), stateLog.getHolders().getPlacement().keyGroups());
+      }
+      startMillis = step.endMillis();
+    }
   }
 
   OutputId getId() {
@@ -297,8 +405,13 @@ final class OutputState {
   }
 
   long getWindowStart(long timeMillis) {
-    return Math.max(
-        getVersion(timeMillis).alignStart(timeMillis), lostHistory.findPreviousEnd(timeMillis));
+    Version version = getVersion(timeMillis);
+    long startMillis =
+        Math.max(version.alignStart(timeMillis), lostHistory.findPreviousEnd(timeMillis));
+    // Running state can begin inside a step.
+    return version.stateStartMillis <= timeMillis
+        ? Math.max(startMillis, version.stateStartMillis)
+        : startMillis;
   }
 
   long getWindowEnd(long timeMillis) {
@@ -311,6 +424,15 @@ final class OutputState {
         getWindowStart(timeMillis),
         start ->
             switch (id) {
+              case OutputId.Rows _ when stateLog != null && getVersion(start).hasRunningState() ->
+                  new StepWindow(
+                      id,
+                      name,
+                      getVersion(start),
+                      start,
+                      getWindowEnd(start),
+                      stateLog,
+                      stateLog.getHolders().getPlacement());
               case OutputId.Rows _ ->
                   new ViewWindow(
                       id, name, getVersion(start), start, getWindowEnd(start), keyGroups);
@@ -332,7 +454,12 @@ final class OutputState {
   }
 
   private void setNextWindowStart(long minMillis) {
-    nextWindowStart = LostHistory.skipIntervals(lostHistory.intervals(), minMillis);
+    nextWindowStart = skipLostTime(minMillis);
+  }
+
+  /** Returns the first time from {@code timeMillis} that is not lost. */
+  long skipLostTime(long timeMillis) {
+    return LostHistory.skipIntervals(lostHistory.intervals(), timeMillis);
   }
 
   static OutputState readFrom(
@@ -360,6 +487,10 @@ final class OutputState {
     }
     output.nextWindowStart = reader.readVarLong();
     output.setLostHistory(lost);
+    if (reader.getVersion() > 8 && reader.readBoolean()) {
+      output.stateLog = new StateLog(output, keyGroups);
+      output.stateLog.restore(reader);
+    }
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       long startMillis = reader.readVarLong();
       int keyGroupCount =
@@ -379,7 +510,7 @@ final class OutputState {
           version.writeTo(writer);
           writer.writeVarLong(startMillis);
         });
-    writer.writeVarLong(nextWindowStart);
+    writer.writeVarLong(nextWindowStart).writeOptional(findStateLog(), StateLog::writeTo);
     writer.writeList(
         pendingWindows.values(),
         (window, output) ->

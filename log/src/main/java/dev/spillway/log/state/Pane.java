@@ -1,22 +1,37 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.stage.StageGraph;
+import java.util.Optional;
 
 /**
- * One second of a longer window, except its last. Its result is the view's unfinalized state, which
- * replaces its input. A fault therefore repeats only the work since the last pane.
+ * One second of a longer window except its last, or at most a second of a {@link StepWindow}. Its
+ * result is the view's unfinalized state, which replaces its input. A fault therefore repeats only
+ * the work since the last pane.
  */
 public final class Pane extends PendingInterval {
   private final ViewWindow window;
+  private final Optional<StatePlacement> placement;
 
-  Pane(ViewWindow window, long startMillis, long endMillis) {
+  Pane(ViewWindow window, long startMillis, long endMillis, Optional<StatePlacement> placement) {
     super(
-        new IntervalId.Pane(window.getId().window(), endMillis),
+        new IntervalId.Pane(
+            new IntervalId.Window(window.outputId(), window.startMillis()), endMillis),
         startMillis,
         endMillis,
-        window.getKeyGroups(),
+        placement.map(StatePlacement::keyGroups).orElse(window.getKeyGroups()),
         StageGraph.forPane(window.view()));
     this.window = window;
+    this.placement = placement;
+  }
+
+  /** Returns whether it ends with its step. The last part of any other window is no pane. */
+  public boolean isClosing() {
+    return placement.isPresent() && endMillis() >= window.endMillis();
+  }
+
+  @Override
+  public Optional<StatePlacement> findPlacement() {
+    return placement;
   }
 
   @Override

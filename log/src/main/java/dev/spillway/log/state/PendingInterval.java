@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -30,7 +31,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   private final IntervalId id;
   private final long startMillis;
   private long endMillis;
-  private final KeyGroups keyGroups;
+  private KeyGroups keyGroups;
   private final List<Slice> slices = new ArrayList<>();
   private final WindowResults results = new WindowResults();
   private List<PendingStage> stages;
@@ -71,7 +72,20 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     return endMillis;
   }
 
-  /** Returns the groups of its keyed stages. A window shares them with its panes. */
+  /** Returns the {@code window_start} of its rows. A step's window starts before the step. */
+  public long getWindowStartMillis() {
+    return startMillis;
+  }
+
+  /** Returns the nodes that hold the running state to which its first stage belongs. */
+  public Optional<StatePlacement> findPlacement() {
+    return Optional.empty();
+  }
+
+  /**
+   * Returns the groups of its keyed stages. A window without running state shares them with its
+   * panes.
+   */
   public KeyGroups getKeyGroups() {
     return keyGroups;
   }
@@ -108,6 +122,16 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     return resultGroup < getRowGroupCount()
         ? getRecordCount()
         : getDeadLetterStage().getRecordCount(resultGroup - getRowGroupCount());
+  }
+
+  /** Returns whether its results must cover exactly {@link #getRecordCount(int)} records. */
+  public boolean isRecordCountKnown() {
+    return true;
+  }
+
+  /** Returns whether a result of {@code resultGroup} can be one of {@code recordCount} records. */
+  boolean acceptsRecordCount(int resultGroup, long recordCount) {
+    return recordCount == getRecordCount(resultGroup);
   }
 
   /** Returns the number of result groups before those of the dead letters. */
@@ -222,6 +246,16 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     stages = PendingStage.createAll(this, graph);
   }
 
+  /** It must have no results. */
+  void setKeyGroups(KeyGroups next, StageGraph graph) {
+    keyGroups = next;
+    replaceStages(graph);
+  }
+
+  void addReleasedRecords(long recordCount) {
+    releasedRecordCount += recordCount;
+  }
+
   /** Removes and returns its slices, whose records it goes on counting. */
   List<Slice> removeSlices() {
     List<Slice> removed = List.copyOf(slices);
@@ -261,12 +295,18 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
       unneeded.addAll(startGeneration());
     }
     if (isComplete) {
-      unneeded.addAll(results.removeStaged(_ -> false));
+      unneeded.addAll(markComplete());
     }
     return unneeded;
   }
 
-  private static LongStream streamDigests(Map<Integer, List<Command.CommitResult>> groups) {
+  /** Makes its committed results final, and returns the chunks of the unfinished ones. */
+  List<Command.CommitResult> markComplete() {
+    isComplete = true;
+    return results.removeStaged(_ -> false);
+  }
+
+  static LongStream streamDigests(Map<Integer, List<Command.CommitResult>> groups) {
     return groups.values().stream()
         .mapToLong(chunks -> chunks.getLast().header().deadLetterDigest());
   }

@@ -5,6 +5,7 @@ import dev.spillway.engine.stage.Stage;
 import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** One {@link Stage} of one {@link PendingInterval}: its groups, and what each must cover. */
@@ -48,6 +49,11 @@ public final class PendingStage {
   /** Returns the stage that reads this one, which must be {@link Stage.Forwarding}. */
   public PendingStage getConsumer() {
     return interval.getStages().get(graph.getConsumerIndex(index));
+  }
+
+  /** Returns the holders of the running state that its merges read or add to, if they do. */
+  public Optional<StatePlacement> findPlacement() {
+    return index == 0 ? interval.findPlacement() : Optional.empty();
   }
 
   /** Returns how a table is split into this stage's contributions. */

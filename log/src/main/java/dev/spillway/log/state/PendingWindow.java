@@ -10,12 +10,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** An interval whose results are published, in the order of their output's windows. */
+/**
+ * An interval that is no part of another. Its results are published, in the order of their output's
+ * windows, unless it is a {@link Compaction}.
+ */
 public abstract sealed class PendingWindow extends PendingInterval
-    permits ViewWindow, DeadLetterWindow {
+    permits ViewWindow, DeadLetterWindow, Compaction {
   PendingWindow(
       OutputId outputId, long startMillis, long endMillis, KeyGroups keyGroups, StageGraph graph) {
-    super(new IntervalId.Window(outputId, startMillis), startMillis, endMillis, keyGroups, graph);
+    this(new IntervalId.Window(outputId, startMillis), startMillis, endMillis, keyGroups, graph);
+  }
+
+  PendingWindow(
+      IntervalId id, long startMillis, long endMillis, KeyGroups keyGroups, StageGraph graph) {
+    super(id, startMillis, endMillis, keyGroups, graph);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One published window of an output, or a run of consecutive windows that had no input.
@@ -11,6 +12,8 @@ import java.util.List;
  * @param parts one per partition of the output's stream
  * @param receiptOffset the offset of the first window's row in {@code window_receipts}
  * @param skippedCount the acknowledged records of a window that was given up, and otherwise 0
+ * @param windowStarts for a view with running state. Its {@code startMillis} and {@code
+ *     windowMillis} then describe the steps with which its windows end
  */
 public record PublishedWindows(
     int outputId,
@@ -23,7 +26,8 @@ public record PublishedWindows(
     List<Part> parts,
     long receiptOffset,
     long publishedMillis,
-    long skippedCount) {
+    long skippedCount,
+    Optional<WindowStarts> windowStarts) {
 
   /** Consecutive rows of one partition. The offsets that the chunk stores count from 0. */
   public record Chunk(long baseOffset, int rowCount, long chunkId) {
@@ -59,6 +63,13 @@ public record PublishedWindows(
     }
   }
 
+  /**
+   * Returns the {@code window_start} of the window whose last step begins at {@code stepMillis}.
+   */
+  public long getWindowStart(long stepMillis) {
+    return windowStarts.map(starts -> starts.getStart(stepMillis)).orElse(stepMillis);
+  }
+
   /** Returns the end of the last window. */
   public long getEndMillis() {
     return startMillis + windowMillis * windowCount;
@@ -83,7 +94,8 @@ public record PublishedWindows(
     return isEmpty()
         && next.isEmpty()
         && next.startMillis == getEndMillis()
-        && next.windowMillis == windowMillis;
+        && next.windowMillis == windowMillis
+        && next.windowStarts.equals(windowStarts);
   }
 
   private boolean isEmpty() {
@@ -103,7 +115,8 @@ public record PublishedWindows(
         parts,
         receiptOffset,
         next.publishedMillis,
-        0);
+        0,
+        windowStarts);
   }
 
   List<Long> listChunkIds() {
@@ -127,7 +140,8 @@ public record PublishedWindows(
         reader.readList(Part::readFrom),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.getVersion() > 8 ? reader.readVarLong() : 0);
+        reader.getVersion() > 8 ? reader.readVarLong() : 0,
+        reader.getVersion() > 8 ? reader.readOptional(WindowStarts::readFrom) : Optional.empty());
   }
 
   void writeTo(WireWriter writer) {
@@ -135,5 +149,6 @@ public record PublishedWindows(
     writer.writeVarLong(windowMillis).writeVarLong(windowCount).writeVarLong(acknowledgedCount);
     writer.writeVarLong(deadLetterCount).writeList(parts, Part::writeTo);
     writer.writeVarLong(receiptOffset).writeVarLong(publishedMillis).writeVarLong(skippedCount);
+    writer.writeOptional(windowStarts, WindowStarts::writeTo);
   }
 }

@@ -73,6 +73,14 @@ public final class ResultIndex {
     return Optional.ofNullable(streams.get(streamId));
   }
 
+  /** Returns the latest window of a view, unless it has moved into an archive. */
+  public Optional<PublishedWindows> findLatestWindow(int viewId) {
+    return findStream(viewId)
+        .map(ResultStream::getEntries)
+        .filter(entries -> !entries.isEmpty())
+        .map(List::getLast);
+  }
+
   void createStream(int viewId, int partitionCount) {
     streams.put(viewId, new ResultStream(chunks, viewId, partitionCount));
   }
@@ -176,7 +184,8 @@ public final class ResultIndex {
             parts,
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
             nowMillis,
-            skippedCount);
+            skippedCount,
+            output.findWindowStarts(startMillis));
     add(entry);
     deadLetterRecordCount += isView ? 0 : deadLetterCount;
     listener.onPublished(streamId, entry);

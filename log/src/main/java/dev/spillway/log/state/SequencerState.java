@@ -201,10 +201,15 @@ public final class SequencerState {
             .anyMatch(slice -> slice.findUnit(member.incarnation()).isPresent());
   }
 
-  /** Returns whether a draining node holds no replica and no unfinished cover unit. */
+  /**
+   * Returns whether a draining node holds no replica, no unfinished cover unit, and no running
+   * state that no other node has loaded.
+   */
   public boolean isRemovable(Member member) {
     return member.isDraining()
         && !hasUnfinishedUnit(member)
+        && windows.getStateLogs().stream()
+            .noneMatch(log -> log.getHolders().isSoleHolder(member.incarnation()))
         && !chunks.hasReplicaOn(member.nodeId());
   }
 
@@ -283,6 +288,7 @@ public final class SequencerState {
         entryVersion > 8
             ? keyGroupOwners.rebalance(settings.keyGroupCount(), getMembership())
             : KeyGroupOwners.EMPTY;
+    windows.updatePlacements(keyGroupOwners, getMembership(), timeMillis);
     if (isReplayingVersion3()) {
       nodes.normalizeVersion3();
     } else {
@@ -401,6 +407,12 @@ public final class SequencerState {
         yield true;
       }
       case Command.SkipWindows(int tableId) -> new LostInput(this).skipWindows(tableId);
+      case Command.ReportLoadedState command -> {
+        Optional<StateLog> log = windows.findStateLog(command.viewId());
+        log.ifPresent(
+            found -> found.getHolders().setLoadedRanges(command.incarnation(), command.ranges()));
+        yield log.isPresent();
+      }
       case Command.Barrier() -> true;
       case Command.StartBackup(long backupId) -> chunks.getHolds().startHold(backupId, timeMillis);
       case Command.RenewBackup(long backupId) -> chunks.getHolds().renewHold(backupId, timeMillis);

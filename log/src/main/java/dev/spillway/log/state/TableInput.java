@@ -80,7 +80,8 @@ final class TableInput {
     Map<Long, TableDefinition> pending =
         replacedDefinitions.tailMap(Math.max(lastSliceEnd, nowMillis), false);
     boolean splitsWindow =
-        pending.keySet().stream().anyMatch(switchMillis -> switchMillis % view.windowMillis() != 0);
+        pending.keySet().stream()
+            .anyMatch(switchMillis -> !view.window().isStepBoundary(switchMillis));
     if (entryVersion < 7 || pending.isEmpty() || (entryVersion > 7 && splitsWindow)) {
       return false;
     }

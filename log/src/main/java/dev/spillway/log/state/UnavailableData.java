@@ -86,6 +86,11 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
                 + window.getName());
       }
     }
+    for (StateLog log : state.getWindows().getStateLogs()) {
+      if (log.streamChunkIds().anyMatch(isLost)) {
+        contents.add("running state of " + log.getName());
+      }
+    }
     for (ResultStream stream : state.getResults().getStreams()) {
       for (ResultHistory history : stream.getHistories().values()) {
         if (hasLostResults && history.streamChunkIds().anyMatch(isLost)) {

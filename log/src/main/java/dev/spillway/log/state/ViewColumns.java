@@ -94,7 +94,7 @@ final class ViewColumns {
             .map(
                 view ->
                     Optional.ofNullable(earlyById.get(view.id()))
-                        .map(version -> rebindView(view, version, table))
+                        .map(version -> rebindView(view, version.columnByIndex, table))
                         .orElse(view))
             .toList(),
         viewIdsByColumnCount.entrySet().stream()
@@ -102,11 +102,11 @@ final class ViewColumns {
             .toList());
   }
 
-  private static ViewDefinition rebindView(
-      ViewDefinition view, EarlyVersion version, TableDefinition table) {
+  /** Makes {@code view}, which reads {@code columnByIndex}, read those columns of {@code table}. */
+  static ViewDefinition rebindView(
+      ViewDefinition view, Map<Integer, Column> columnByIndex, TableDefinition table) {
     Map<Integer, Integer> indexes = new HashMap<>();
-    version.columnByIndex.forEach(
-        (index, column) -> indexes.put(index, table.columns().indexOf(column)));
+    columnByIndex.forEach((index, column) -> indexes.put(index, table.columns().indexOf(column)));
     if (indexes.entrySet().stream().allMatch(entry -> entry.getKey().equals(entry.getValue()))) {
       return view;
     }

@@ -8,9 +8,10 @@ import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 
 /** A window of a view. It is the merge of its panes, and of the slices after them. */
-public final class ViewWindow extends PendingWindow {
+public sealed class ViewWindow extends PendingWindow permits StepWindow {
   private final String name;
   private final List<Pane> panes = new ArrayList<>();
   private OutputState.Version version;
@@ -63,19 +64,28 @@ public final class ViewWindow extends PendingWindow {
 
   @Override
   PendingInterval getOrCreateInterval(long timeMillis) {
-    long paneEnd = (Math.floorDiv(timeMillis, StageGraph.PANE_MILLIS) + 1) * StageGraph.PANE_MILLIS;
     // A window that a lost interval has truncated keeps the panes that it had.
-    if (paneEnd >= version.alignEnd(startMillis())) {
-      return this;
-    }
+    return version.alignPaneEnd(timeMillis) == version.alignEnd(startMillis())
+        ? this
+        : getOrCreatePane(timeMillis, Optional.empty());
+  }
+
+  /** A new pane must be later than the others. Only one with running state has a placement. */
+  Pane getOrCreatePane(long timeMillis, Optional<StatePlacement> placement) {
+    long paneEnd = version.alignPaneEnd(timeMillis);
     return findPane(paneEnd)
         .orElseGet(
             () -> {
-              panes.add(
-                  new Pane(
-                      this, Math.max(startMillis(), paneEnd - StageGraph.PANE_MILLIS), paneEnd));
+              long paneStart = Math.max(startMillis(), version.alignPaneStart(timeMillis));
+              panes.add(new Pane(this, paneStart, paneEnd, placement));
               return panes.getLast();
             });
+  }
+
+  /** Removes a pane, whose records it goes on counting. */
+  void removePane(Pane pane) {
+    panes.remove(pane);
+    addReleasedRecords(pane.getRecordCount());
   }
 
   /** See {@link Command.RestoreWindowVersion}. */

@@ -54,6 +54,7 @@ public final class WindowTable {
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
+  private List<StateLog> stateLogs = List.of();
 
   WindowTable(
       ChunkTable chunks,
@@ -87,12 +88,40 @@ public final class WindowTable {
   }
 
   public Optional<PendingInterval> findInterval(IntervalId id) {
-    Optional<PendingWindow> window =
-        findOutput(id.outputId())
-            .map(output -> output.getPendingWindows().get(id.window().startMillis()));
-    return id instanceof IntervalId.Pane pane
-        ? window.flatMap(whole -> whole.findPane(pane.endMillis()))
-        : window.map(PendingInterval.class::cast);
+    return switch (id) {
+      case IntervalId.Window window -> findWindow(window).map(PendingInterval.class::cast);
+      case IntervalId.Pane pane ->
+          findWindow(pane.window()).flatMap(whole -> whole.findPane(pane.endMillis()));
+      case IntervalId.Compaction _ ->
+          findStateLog(id.outputId().definitionId())
+              .flatMap(StateLog::findCompaction)
+              .filter(compaction -> compaction.getId().equals(id))
+              .map(PendingInterval.class::cast);
+    };
+  }
+
+  private Optional<PendingWindow> findWindow(IntervalId.Window id) {
+    return findOutput(id.outputId())
+        .map(output -> output.getPendingWindows().get(id.startMillis()));
+  }
+
+  /** Returns the log of each view that has running state, or has had it, by ascending view id. */
+  public List<StateLog> getStateLogs() {
+    return stateLogs;
+  }
+
+  public Optional<StateLog> findStateLog(int viewId) {
+    return Optional.ofNullable(views.get(viewId)).flatMap(OutputState::findStateLog);
+  }
+
+  /** Follows the nodes' reports and the membership, after the commands of an entry. */
+  void updatePlacements(KeyGroupOwners owners, Membership membership, long nowMillis) {
+    for (StateLog log : stateLogs) {
+      if (log.getHolders().update(owners, membership, keyGroups.get())) {
+        log.findLatestWindow()
+            .ifPresent(step -> step.updatePlacement(log.getHolders().getPlacement(), nowMillis));
+      }
+    }
   }
 
   /** Returns the start of an output's first window that is not published. */
@@ -232,8 +261,10 @@ public final class WindowTable {
         TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
         TableInput input = Objects.requireNonNull(tables.get(table.id()));
         if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
-          long startMillis = version.getFirstWindowStart(input.getLastSliceEnd(), nowMillis);
-          putOutput(new OutputState(outputId, view.name(), version, startMillis));
+          putOutput(
+              OutputState.create(
+                  outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
+          long startMillis = findNextWindowStart(outputId).orElseThrow();
           input
               .getViewColumns()
               .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
@@ -257,7 +288,7 @@ public final class WindowTable {
         dropView(output, listener);
       }
     }
-    updatePartitionCounts();
+    indexViews();
   }
 
   /** A scheduled column change stays only while a view remains to which its time was promised. */
@@ -354,7 +385,9 @@ public final class WindowTable {
     }
   }
 
-  private void updatePartitionCounts() {
+  private void indexViews() {
+    views.values().forEach(view -> view.openStateLog(keyGroups.get()));
+    stateLogs = views.values().stream().flatMap(view -> view.findStateLog().stream()).toList();
     partitionCounts =
         views.keySet().stream()
             .collect(
@@ -366,8 +399,7 @@ public final class WindowTable {
   private void addOutput(OutputId id, String name, OutputState.Version version, long nowMillis) {
     long earliestStart =
         Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
-    putOutput(
-        new OutputState(id, name, version, version.getFirstWindowStart(earliestStart, nowMillis)));
+    putOutput(OutputState.create(id, name, version, earliestStart, nowMillis));
   }
 
   private void dropView(OutputState output, StateListener listener) {
@@ -383,6 +415,7 @@ public final class WindowTable {
             windows.size(),
             windows.stream().mapToLong(PendingWindow::getRecordCount).sum()));
     windows.stream().flatMap(PendingWindow::streamIntervals).forEach(this::discard);
+    output.findStateLog().ifPresent(log -> log.deleteBefore(Long.MAX_VALUE, chunks));
   }
 
   /**
@@ -393,8 +426,18 @@ public final class WindowTable {
     releaseChunks(interval.skip());
     if (interval instanceof Pane pane) {
       releaseSlices(pane);
-      skipInterval(pane.getWindow());
+      if (pane.getWindow() instanceof StepWindow step) {
+        step.removePane(pane);
+        skipState(step, pane.startMillis(), pane.endMillis());
+      } else {
+        skipInterval(pane.getWindow());
+      }
     }
+  }
+
+  /** Gives up a span of the input of a view with running state, which begins again after it. */
+  void skipState(StepWindow step, long startMillis, long endMillis) {
+    releaseChunks(step.getLog().skipInput(startMillis, endMillis));
   }
 
   /** Discards the results of an interval that still has its input, so that it is merged again. */
@@ -433,7 +476,10 @@ public final class WindowTable {
 
   /** Frees the staged chunks of incarnations that are no longer live. */
   void releaseAbandonedChunks(NodeTable nodes) {
-    listIncompleteIntervals().forEach(interval -> releaseAbandonedChunks(interval, nodes));
+    Stream.concat(
+            listIncompleteIntervals().stream(),
+            stateLogs.stream().flatMap(log -> log.findCompaction().stream()))
+        .forEach(interval -> releaseAbandonedChunks(interval, nodes));
   }
 
   private void releaseAbandonedChunks(PendingInterval interval, NodeTable nodes) {
@@ -494,7 +540,11 @@ public final class WindowTable {
       table.setOpenSlice(slice);
     }
     for (OutputState output : listOutputs()) {
-      if (output.takesInput(slice.tableId(), slice.startMillis())) {
+      if (output.takesInput(slice.tableId(), slice.startMillis())
+          && output
+              .findStateLog()
+              .filter(log -> log.containsInput(slice.startMillis()))
+              .isEmpty()) {
         PendingInterval interval =
             output
                 .getOrCreateWindow(slice.startMillis(), keyGroups.get())
@@ -524,7 +574,7 @@ public final class WindowTable {
         || interval.endMillis() > nowMillis
         || header.group() >= interval.getResultGroupCount()
         || interval.hasResult(header.group())
-        || header.recordCount() != interval.getRecordCount(header.group())
+        || !interval.acceptsRecordCount(header.group(), header.recordCount())
         || !interval.getResults().add(result)) {
       return false;
     }
@@ -536,6 +586,9 @@ public final class WindowTable {
     if (isCompletePane(interval)) {
       moveDeadLetters(interval);
       releaseSlices(interval);
+      if (interval instanceof Pane pane && pane.getWindow() instanceof StepWindow step) {
+        releaseChunks(step.commitPane(pane));
+      }
     }
     return true;
   }
@@ -603,6 +656,7 @@ public final class WindowTable {
     for (OutputState output : deadLetters.values()) {
       publishWindows(output, nowMillis, listener);
     }
+    stateLogs.forEach(log -> log.update(chunks));
     // A dropped table's dead letters are still published.
     deadLetters
         .values()
@@ -616,6 +670,7 @@ public final class WindowTable {
   private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
     long openStart = output.getWindowStart(nowMillis);
     while (output.getNextWindowStart() < openStart) {
+      output.createStepsWithoutInput(nowMillis);
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
       if (first == null || first.getKey() > output.getNextWindowStart()) {
         long windowCount = output.countEqualWindows(first == null ? openStart : first.getKey());
@@ -660,7 +715,7 @@ public final class WindowTable {
             input ->
                 OutputState.readFrom(input, catalog, keyGroups.get(), results.getLostHistory()))
         .forEach(this::putOutput);
-    updatePartitionCounts();
+    indexViews();
     List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);
     for (int count = reader.readCount(); count > 0; count--) {
       Slice slice =

@@ -6,6 +6,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.DeletedRows.Deletion;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class DeletedRowsTest {
@@ -72,6 +73,7 @@ class DeletedRowsTest {
             List.of(part),
             0,
             startMillis + 1_100,
-            0));
+            0,
+            Optional.empty()));
   }
 }

@@ -33,6 +33,7 @@ public record ClusterStatus(
     long deadLetterCount,
     long delayMillis,
     List<TableStatus> tables,
+    List<ViewStatus> views,
     List<WaitingView> waitingViews,
     List<TableProducers> producers,
     List<NodeStatus> nodes,
@@ -48,6 +49,22 @@ public record ClusterStatus(
    * @param refusals of all nodes, present or within the last seconds
    */
   public record TableStatus(String name, long delayMillis, List<Refusal> refusals) {}
+
+  /**
+   * One view.
+   *
+   * @param stages the names of those that each window or step passes, in order
+   * @param rowCount of its latest window
+   * @param stateBytes the stored size of one copy of its running state
+   * @param isLoadingState whether an owner or standby has not loaded that state yet
+   */
+  public record ViewStatus(
+      String name,
+      List<String> stages,
+      long delayMillis,
+      long rowCount,
+      long stateBytes,
+      boolean isLoadingState) {}
 
   /** A view whose executors fail on the node {@code nodeId}. */
   public record WaitingView(String name, int nodeId, Stall stall) {}

@@ -48,14 +48,20 @@ public interface ResultStreams {
   /** The start of the oldest retained window, and the end of the latest one. */
   record WindowRange(long startMillis, long endMillis) {}
 
-  /** The receipt of one published window. */
+  /**
+   * The receipt of one published window.
+   *
+   * @param startMillis its position among the view's windows, which is the end of the previous one
+   * @param windowStartMillis its {@code window_start}, which is earlier if windows overlap
+   */
   record Window(
       long startMillis,
       long endMillis,
       long acknowledgedCount,
       long deadLetterCount,
       long skippedCount,
-      long rowCount) {}
+      long rowCount,
+      long windowStartMillis) {}
 
   /** Consecutive windows, empty ones included. */
   record WindowPage(WindowRange range, List<Window> windows) {}

@@ -161,6 +161,7 @@ public record NodeConfig(
     return defaults
         .withMaxDelayMillis(configuration.get(Settings.MAX_DELAY_MILLIS, defaults.maxDelayMillis()))
         .withMaxMemoryBytes(configuration.get(Settings.MAX_MEMORY_BYTES, defaults.maxMemoryBytes()))
+        .withMaxStateBytes(configuration.get(Settings.MAX_STATE_BYTES, defaults.maxStateBytes()))
         .withMaxKeysPerWindow(
             configuration.get(Settings.MAX_KEYS_PER_WINDOW, defaults.maxKeysPerWindow()));
   }

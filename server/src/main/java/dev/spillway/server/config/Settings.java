@@ -82,6 +82,7 @@ public final class Settings {
   public static final Setting<Long> MAX_DELAY_MILLIS =
       define("limits.max-delay-ms", createLongParser(1_000, DAY_MILLIS));
   public static final Setting<Long> MAX_MEMORY_BYTES = defineSize("limits.max-memory-bytes");
+  public static final Setting<Long> MAX_STATE_BYTES = defineSize("limits.max-state-bytes");
   public static final Setting<Long> MAX_KEYS_PER_WINDOW =
       define("limits.max-keys-per-window", createLongParser(1, 1_000_000_000));
   public static final Setting<Long> MAX_UDF_POOLS =

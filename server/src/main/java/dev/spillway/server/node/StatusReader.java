@@ -3,6 +3,7 @@ package dev.spillway.server.node;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.LostInput;
@@ -11,14 +12,15 @@ import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.StateLog;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
+import dev.spillway.server.api.ClusterStatus.ViewStatus;
 import dev.spillway.server.api.ClusterStatus.WaitingView;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,7 @@ final class StatusReader {
         state.getResults().getDeadLetterCount(),
         tables.stream().mapToLong(TableStatus::delayMillis).max().orElse(0),
         tables,
+        state.getCatalog().views().stream().map(view -> readView(state, view, nowMillis)).toList(),
         readWaitingViews(state, nodes),
         readProducers(state, nowMillis),
         nodes,
@@ -82,6 +85,21 @@ final class StatusReader {
         state.getDeduplication().getUsage(table.id(), nowMillis).refusalReason().stream()
             .map(reason -> new Refusal(table.id(), Refusal.Cause.PRODUCERS, reason, true));
     return new TableStatus(table.name(), delayMillis, Stream.concat(reported, producers).toList());
+  }
+
+  private static ViewStatus readView(SequencerState state, ViewDefinition view, long nowMillis) {
+    Optional<StateLog> log = state.getWindows().findStateLog(view.id());
+    return new ViewStatus(
+        view.name(),
+        StageGraph.listStageNames(view),
+        getDelayMillis(state, view, nowMillis),
+        state
+            .getResults()
+            .findLatestWindow(view.id())
+            .map(PublishedWindows::getRowCount)
+            .orElse(0L),
+        log.map(StateLog::getByteCount).orElse(0L),
+        log.filter(found -> found.getHolders().isLoading()).isPresent());
   }
 
   private static List<WaitingView> readWaitingViews(SequencerState state, List<NodeStatus> nodes) {
@@ -124,12 +142,12 @@ final class StatusReader {
   }
 
   private static long getDelayMillis(SequencerState state, ViewDefinition view, long nowMillis) {
-    List<PublishedWindows> published =
-        state.getResults().findStream(view.id()).map(ResultStream::getEntries).orElse(List.of());
     long latestDelay =
-        published.isEmpty()
-            ? 0
-            : published.getLast().publishedMillis() - published.getLast().getEndMillis();
+        state
+            .getResults()
+            .findLatestWindow(view.id())
+            .map(window -> window.publishedMillis() - window.getEndMillis())
+            .orElse(0L);
     long nextEnd = state.getWindows().findNextWindowEnd(view.getOutputId()).orElse(nowMillis);
     return Math.max(0, Math.max(latestDelay, nowMillis - nextEnd));
   }

@@ -379,6 +379,7 @@ public final class LogResultStreams implements ResultStreams {
                     entry.acknowledgedCount(),
                     entry.deadLetterCount(),
                     entry.skippedCount(),
-                    entry.getRowCount()));
+                    entry.getRowCount(),
+                    entry.getWindowStart(start)));
   }
 }

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -23,7 +24,10 @@ final class ReceiptEncoder {
    * would get the node fenced.
    */
   static void loadClasses() {
-    encode(List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0, 0)), 0, 0);
+    encode(
+        List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0, 0, Optional.empty())),
+        0,
+        0);
   }
 
   /** Returns one batch with the first rows of {@code entries} at or after {@code offset}. */
@@ -54,7 +58,7 @@ final class ReceiptEncoder {
         JsonNodeFactory.instance
             .objectNode()
             .put("view", entry.outputName())
-            .put("window_start", Instant.ofEpochMilli(startMillis).toString())
+            .put("window_start", Instant.ofEpochMilli(entry.getWindowStart(startMillis)).toString())
             .put("window_end", Instant.ofEpochMilli(startMillis + entry.windowMillis()).toString())
             .put("acknowledged_count", entry.acknowledgedCount())
             .put(

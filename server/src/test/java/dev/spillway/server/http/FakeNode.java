@@ -152,6 +152,9 @@ final class FakeNode implements NodeService {
                     List.of(
                         Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")))),
             List.of(
+                new ClusterStatus.ViewStatus(
+                    "totals", List.of("pane", "aggregate"), 150, 7, 4096, false)),
+            List.of(
                 new ClusterStatus.WaitingView(
                     "totals",
                     4,

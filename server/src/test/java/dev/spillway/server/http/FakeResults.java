@@ -58,7 +58,8 @@ final class FakeResults implements ResultStreams {
     long start = range.endMillis();
 
     windows.put(
-        start, new StoredWindow(new Window(start, start + 1000, 7, 1, 0, rows.size()), rows));
+        start,
+        new StoredWindow(new Window(start, start + 1000, 7, 1, 0, rows.size(), start), rows));
     range = new WindowRange(range.startMillis(), start + 1000);
     listener.accept(viewId);
   }

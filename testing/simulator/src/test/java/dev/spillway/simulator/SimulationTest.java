@@ -3,11 +3,13 @@ package dev.spillway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.simulator.Simulation.Summary;
+import dev.spillway.simulator.cluster.Scenario;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 400;
+  private static final int LONG_WINDOW_SEED_COUNT = 30;
 
   @Test
   void everyInvariantHoldsAndTheClusterRecovers() {
@@ -21,6 +23,17 @@ class SimulationTest {
     assertThat(total.batchCount()).isGreaterThan(20L * SEED_COUNT);
     assertThat(total.refusalCount()).isPositive();
     assertThat(total.workerCount()).isPositive();
+  }
+
+  @Test
+  void everyInvariantHoldsForLongWindows() {
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    Campaign.Result result =
+        Campaign.run(
+            Scenario.FIRST_LONG_WINDOW_SEED, LONG_WINDOW_SEED_COUNT, threadCount, (_, _) -> {});
+
+    assertThat(result.failures()).as("failures by seed; see bin/simulate replay").isEmpty();
+    assertThat(result.total().faultCount()).isGreaterThan(5L * LONG_WINDOW_SEED_COUNT);
   }
 
   @Test

@@ -17,6 +17,7 @@ import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService.SqlResult;
 import dev.spillway.server.http.protocol.Json;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -87,7 +88,9 @@ final class CatalogJson {
             .put("id", view.id())
             .put("name", view.name())
             .put("table", cluster.catalog().findTable(view.tableId()).orElseThrow().name())
-            .put("window_ms", view.windowMillis())
+            .put("window_ms", view.window().stepMillis())
+            .put("window_kind", view.window().kind().name().toLowerCase(Locale.ROOT))
+            .put("window_size_ms", view.window().sizeMillis())
             .put("sql", view.sql())
             .put(
                 "effective_time",

@@ -13,6 +13,7 @@ import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
 import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
+import dev.spillway.server.api.ClusterStatus.ViewStatus;
 import dev.spillway.server.api.ClusterStatus.WaitingView;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -127,6 +128,7 @@ public final class StatusApi {
             .put("dead_letter_count", status.deadLetterCount())
             .put("delay_ms", status.delayMillis());
     json.putArray("tables").addAll(status.tables().stream().map(StatusApi::describeTable).toList());
+    json.putArray("views").addAll(status.views().stream().map(StatusApi::describeView).toList());
     json.putArray("waiting_views")
         .addAll(status.waitingViews().stream().map(StatusApi::describeWaitingView).toList());
     json.putArray("producers")
@@ -166,6 +168,18 @@ public final class StatusApi {
         .put("delay_ms", table.delayMillis())
         .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
         .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));
+  }
+
+  private static ObjectNode describeView(ViewStatus view) {
+    ObjectNode json =
+        Json.createObject()
+            .put("name", view.name())
+            .put("delay_ms", view.delayMillis())
+            .put("row_count", view.rowCount())
+            .put("state_bytes", view.stateBytes())
+            .put("loading_state", view.isLoadingState());
+    view.stages().forEach(json.putArray("stages")::add);
+    return json;
   }
 
   private static ObjectNode describeWaitingView(WaitingView view) {

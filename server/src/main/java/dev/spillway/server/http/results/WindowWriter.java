@@ -94,7 +94,7 @@ final class WindowWriter {
       ObjectNode header =
           Json.createObject()
               .put("view", view.name())
-              .put("window_start", Json.formatTime(window.startMillis()))
+              .put("window_start", Json.formatTime(window.windowStartMillis()))
               .put("window_end", Json.formatTime(window.endMillis()));
       // The counts cover the events of every key.
       if (query.scope() == null) {

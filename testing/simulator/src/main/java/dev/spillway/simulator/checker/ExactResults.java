@@ -55,7 +55,10 @@ final class ExactResults implements Checker {
       List<String> rows =
           entry.getValue().values().stream().flatMap(List::stream).sorted().toList();
       List<Event> events =
-          listEvents(schema.getTableId(window), window.startMillis(), window.getEndMillis());
+          listEvents(
+              schema.getTableId(window),
+              window.getWindowStart(window.startMillis()),
+              window.getEndMillis());
       if (window.outputId() < 0) {
         long rowCount = rows.stream().filter(VIEW_DEAD_LETTER.asPredicate().negate()).count();
         checkEqual(window, "dead letter rows", rowCount, countMalformed(events));

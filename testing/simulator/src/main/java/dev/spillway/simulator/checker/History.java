@@ -26,6 +26,7 @@ public final class History {
             new SingleCommit(),
             new ExactResults(schema),
             new OrderedWindows(schema),
+            new WholeWindows(),
             new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState(),

@@ -6,6 +6,9 @@ import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.StateLog;
+import dev.spillway.log.state.StateSegment;
+import dev.spillway.log.state.StepWindow;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.nio.ByteBuffer;
@@ -13,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -33,6 +37,10 @@ final class RetainedInput implements Checker {
   private final Map<FileId, TreeMap<Integer, Integer>> batchesByFile = new HashMap<>();
 
   private final Set<Pane> committedPanes = new HashSet<>();
+
+  /** By view id, the end of each committed pane of running state by its start. */
+  private final Map<Integer, TreeMap<Long, Long>> segmentsByView = new HashMap<>();
+
   private List<Map.Entry<Long, Arrival>> garbageChunks = List.of();
 
   private record FileId(int nodeId, String path) {}
@@ -73,13 +81,32 @@ final class RetainedInput implements Checker {
                 view ->
                     view.tableId() == arrival.tableId()
                         && arrival.millis() >= publishedEndByView.getOrDefault(view.id(), 0L)
-                        && !committedPanes.contains(new Pane(view.id(), arrival.millis() / 1000)));
+                        && !committedPanes.contains(new Pane(view.id(), arrival.millis() / 1000))
+                        && !isInSegment(view.id(), arrival.millis()));
+  }
+
+  private boolean isInSegment(int viewId, long timeMillis) {
+    Map.Entry<Long, Long> segment = getSegments(viewId).floorEntry(timeMillis);
+    return segment != null && timeMillis < segment.getValue();
+  }
+
+  private NavigableMap<Long, Long> getSegments(int viewId) {
+    return segmentsByView.computeIfAbsent(viewId, _ -> new TreeMap<>());
   }
 
   private void recordPanes(SequencerState state) {
+    for (StateLog log : state.getWindows().getStateLogs()) {
+      for (StateSegment pane : log.getSegmentsAfter(0)) {
+        if (getSegments(log.getViewId()).putIfAbsent(pane.startMillis(), pane.endMillis())
+            == null) {
+          neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));
+        }
+      }
+    }
     for (PendingWindow window : state.getWindows().getPendingWindows()) {
       for (PendingInterval pane : window.getPanes()) {
-        if (IntStream.range(0, pane.getRowGroupCount()).allMatch(pane::hasResult)
+        if (!(window instanceof StepWindow)
+            && IntStream.range(0, pane.getRowGroupCount()).allMatch(pane::hasResult)
             && committedPanes.add(
                 new Pane(pane.outputId().definitionId(), pane.startMillis() / 1000))) {
           neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));

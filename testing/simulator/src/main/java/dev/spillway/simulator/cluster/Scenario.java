@@ -39,6 +39,9 @@ public record Scenario(
   /** Limits of the memory pool: every table is spilled, the larger ones are, or none is. */
   private static final List<Long> SPILL_BYTE_COUNTS = List.of(1_000L, 20_000L, 1L << 30, 1L << 30);
 
+  /** The seeds from this one on have views with running state. Lower ones keep their scenario. */
+  public static final long FIRST_LONG_WINDOW_SEED = 1_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -223,7 +226,9 @@ public record Scenario(
   private static Schema pickSchema(long seed) {
     return pick(
         new SplittableRandom(Long.reverse(~seed)),
-        List.of(Schema.BASIC, Schema.TWO_TABLES, Schema.UNRELIABLE_FUNCTION));
+        seed >= FIRST_LONG_WINDOW_SEED
+            ? List.of(Schema.SLIDING_WINDOWS, Schema.RUNNING_TOTALS, Schema.UNRELIABLE_LONG_WINDOWS)
+            : List.of(Schema.BASIC, Schema.TWO_TABLES, Schema.UNRELIABLE_FUNCTION));
   }
 
   private static NetworkConditions pickNetwork(RandomGenerator random) {

@@ -8,6 +8,7 @@ import dev.spillway.simulator.workload.Batch.Event;
 import dev.spillway.sql.SqlPlanner;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,10 +101,11 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
+  private static final String CREATE_FUNCTION =
+      "CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';";
+
   private static final String CREATE_UNRELIABLE_VIEWS =
       """
-      CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';
-
       CREATE VIEW unreliable_by_product AS
       SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
       FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1.5' SECOND))
@@ -132,7 +134,35 @@ public final class Schema {
   public static final Schema MINUTE_VIEW = new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(60));
 
   /** {@link #BASIC} and two views that call the {@link UnreliableFunction}. */
-  public static final Schema UNRELIABLE_FUNCTION = new Schema(SCRIPT + CREATE_UNRELIABLE_VIEWS);
+  public static final Schema UNRELIABLE_FUNCTION =
+      new Schema(SCRIPT + CREATE_FUNCTION + CREATE_UNRELIABLE_VIEWS);
+
+  /** {@link #BASIC} and views with sliding windows. One is replaced, and keeps its state. */
+  public static final Schema SLIDING_WINDOWS =
+      new Schema(
+          SCRIPT
+              + LongView.createScript(
+                  EnumSet.range(LongView.SLIDING_BY_PRODUCT, LongView.SLIDING_FREQUENT)),
+          LongView.SLIDING_BY_PRODUCT.createSql("SUM(amount) + 0 * COUNT(*)"));
+
+  /** {@link #BASIC} and views that accumulate. One gets another aggregate, and one is added. */
+  public static final Schema RUNNING_TOTALS =
+      new Schema(
+          SCRIPT
+              + LongView.createScript(
+                  EnumSet.range(LongView.RUNNING_BY_PRODUCT, LongView.SHIFTED_BY_PRODUCT)),
+          LongView.RUNNING_TOTALS.createSql("SUM(amount) + 0 * MAX(amount)")
+              + LongView.createScript(EnumSet.of(LongView.TEMPORARY_RUNNING)));
+
+  /** {@link #BASIC} and views with running state that call the {@link UnreliableFunction}. */
+  public static final Schema UNRELIABLE_LONG_WINDOWS =
+      new Schema(
+          SCRIPT
+              + CREATE_FUNCTION
+              + LongView.createScript(
+                  EnumSet.of(
+                      LongView.UNRELIABLE_SLIDING_BY_PRODUCT,
+                      LongView.UNRELIABLE_RUNNING_TOP_PRODUCTS)));
 
   /** The id of table {@code events} in every schema. */
   public static final int TABLE_ID = BASIC.getCatalog().tables().getFirst().id();
@@ -140,7 +170,12 @@ public final class Schema {
   private final List<Catalog> catalogVersions;
 
   private Schema(String script) {
-    catalogVersions = planCatalogs(script);
+    this(script, "");
+  }
+
+  /** {@code changes} are applied together with the first change of the basic views. */
+  private Schema(String script, String changes) {
+    catalogVersions = planCatalogs(script, changes);
   }
 
   /**
@@ -171,7 +206,7 @@ public final class Schema {
 
   /** Returns the share of a record's cost that a scan with the views of {@code plan} has. */
   double getCostShare(TablePlan plan) {
-    if (!equals(UNRELIABLE_FUNCTION)) {
+    if (getCatalog().functions().isEmpty()) {
       return 1;
     }
     return plan.views().stream().anyMatch(view -> hasFunction(view.name()))
@@ -186,7 +221,7 @@ public final class Schema {
 
   /** Returns the rows, in sorted order, that a window with {@code events} must have. */
   public static List<String> computeExpectedRows(String viewName, List<Event> events) {
-    boolean isTotals = viewName.equals("totals");
+    boolean isTotals = viewName.equals("totals") || viewName.equals("running_totals");
     Map<Integer, List<Event>> groups = new TreeMap<>();
     for (Event event : events) {
       if (!event.isMalformed()) {
@@ -195,10 +230,12 @@ public final class Schema {
     }
     Set<Integer> seenCategories = new HashSet<>();
     return groups.values().stream()
+        .filter(
+            group -> !viewName.endsWith("frequent") || group.size() >= LongView.MIN_FREQUENT_COUNT)
         .sorted(Comparator.comparingLong(Schema::sumAmounts).reversed())
         .filter(
             group ->
-                !viewName.equals("top_per_category")
+                !viewName.endsWith("top_per_category")
                     || seenCategories.add(group.getFirst().product() % CATEGORY_COUNT))
         .limit(viewName.endsWith("top_products") ? TOP_PRODUCT_COUNT : Long.MAX_VALUE)
         .map(
@@ -213,10 +250,10 @@ public final class Schema {
     return events.stream().mapToLong(Event::amount).sum();
   }
 
-  private static List<Catalog> planCatalogs(String script) {
+  private static List<Catalog> planCatalogs(String script, String changes) {
     SqlPlanner planner = new SqlPlanner(Schema.class.getClassLoader());
     Catalog deployed = planner.apply(Catalog.EMPTY, script);
-    Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW + REPLACE_VIEWS);
+    Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW + REPLACE_VIEWS + changes);
     return List.of(
         deployed, extended, planner.apply(extended, "DROP VIEW temporary_view;" + REPLACE_TABLE));
   }

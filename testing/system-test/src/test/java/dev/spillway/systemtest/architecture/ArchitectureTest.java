@@ -121,8 +121,8 @@ class ArchitectureTest {
     "transport, codec",
     "log,       codec transport engine.batch engine.plan engine.stage",
     "worker,    codec transport.. engine engine.plan",
-    "dataflow,  codec transport engine engine.batch engine.plan engine.spill engine.stage log log.state worker.protocol",
-    "server,    codec transport.. engine.batch engine.plan sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",
+    "dataflow,  codec transport engine engine.batch engine.plan engine.running engine.spill engine.stage log log.state worker.protocol",
+    "server,    codec transport.. engine.batch engine.plan engine.stage sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",
     "testkit,   ''",
     "cli,       transport.. worker worker.launcher server.. testkit..",
   })

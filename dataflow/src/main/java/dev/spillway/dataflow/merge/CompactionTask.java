@@ -1,0 +1,121 @@
+package dev.spillway.dataflow.merge;
+
+import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.running.PaneBlock;
+import dev.spillway.dataflow.running.SegmentReader;
+import dev.spillway.dataflow.running.StateRegistry;
+import dev.spillway.dataflow.runtime.NodeContext;
+import dev.spillway.engine.ResultChunk;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.log.state.Compaction;
+import dev.spillway.log.state.PendingStage;
+import dev.spillway.log.state.StateSegment;
+import dev.spillway.transport.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
+/** One node's work on one key group of a {@link Compaction}. Main loop only. */
+final class CompactionTask implements SegmentReader.Listener {
+  /** The table is spilled above this share of the pool, so that it does not displace a state. */
+  private static final int POOL_DIVISOR = 8;
+
+  private final NodeContext context;
+  private final Compaction compaction;
+  private final PendingStage stage;
+  private final MergeTarget target;
+  private final ResultSender sender;
+  private final MergeTable table;
+  private final SegmentReader reader;
+
+  /** The blocks to pack. Used by the table's work only. */
+  private final Deque<PaneBlock> blocks = new ArrayDeque<>();
+
+  private int chunkCount;
+  private boolean isRead;
+
+  CompactionTask(
+      NodeContext context,
+      Compaction compaction,
+      MergeTarget target,
+      Scheduler thread,
+      ResultSender sender) {
+    this.context = context;
+    this.compaction = compaction;
+    this.target = target;
+    this.sender = sender;
+    stage = compaction.getStages().getFirst();
+    table = new MergeTable(context, thread, target, stage);
+    reader =
+        new SegmentReader(
+            context,
+            StateRegistry.BACKGROUND_BUDGET_ID,
+            compaction.getInputs(),
+            stage.getKeyGroups().getRange(target.group()),
+            table.getWork(),
+            this);
+  }
+
+  /** Returns whether it may have staged a chunk, so that this node could not start again. */
+  boolean isRead() {
+    return isRead;
+  }
+
+  void resume() {
+    reader.resume();
+  }
+
+  void close() {
+    reader.cancel();
+    table.close();
+  }
+
+  @Override
+  public boolean canAcceptBlocks() {
+    return !table.isBlocked();
+  }
+
+  @Override
+  public void onBlock(PaneBlock block) {
+    if (compaction.getKind() == Compaction.Kind.PACK) {
+      blocks.add(block);
+      return;
+    }
+    table.addCountsOnThread(block.recordCount(), block.deadLetterCount(), 0);
+    if (block.rows().hasRemaining()) {
+      table.addOnThread(block.rows());
+      table.spillOnThreadAbove(context.memory().pool().getLimitBytes() / POOL_DIVISOR);
+    }
+  }
+
+  /** An input is deleted only after the compaction has ended, so an early end needs no action. */
+  @Override
+  public void onEnd(long endMillis, boolean isInsideSegment) {
+    isRead = endMillis == compaction.endMillis();
+    if (isRead && compaction.getKind() == Compaction.Kind.PACK) {
+      sender.send(
+          new ResultSender.Result(
+              target, stage, table.getWork(), false, 0, this::packChunk, () -> {}));
+    } else if (isRead) {
+      table.finish((Stage.Committing) stage.getDefinition(), 1, sender, () -> {});
+    }
+  }
+
+  private ResultChunk packChunk(int targetBytes) {
+    List<PaneBlock> taken = new ArrayList<>();
+    for (long byteCount = 0; byteCount < targetBytes && !blocks.isEmpty(); ) {
+      taken.add(blocks.removeFirst());
+      byteCount += taken.getLast().getMaxEncodedBytes();
+    }
+    return new ResultChunk(
+        chunkCount++,
+        blocks.isEmpty(),
+        PaneBlock.encodeAll(taken),
+        taken.size(),
+        compaction.getRecordCount(),
+        compaction.getInputs().stream().mapToLong(StateSegment::deadLetterCount).sum(),
+        0,
+        0);
+  }
+}

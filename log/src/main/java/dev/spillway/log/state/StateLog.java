@@ -1,0 +1,313 @@
+package dev.spillway.log.state;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Window;
+import dev.spillway.engine.stage.StageGraph;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable form of one view's running state: its committed panes, as {@link StateSegment}s. The
+ * tables in the nodes' memory are caches of it, which any node can build by reading it in order.
+ *
+ * <p>The invariant: from the start of the first unpublished window on, each record of the view is
+ * in exactly one segment or in one incomplete pane of a {@link StepWindow}. A segment is deleted
+ * once that start has passed its end. A {@link Compaction} keeps the number of segments logarithmic
+ * in the window's length, apart from one for each few megabytes of a sliding window.
+ *
+ * <p>For example, a window that accumulates a day has at noon a segment of the first eight hours,
+ * about ten ever shorter ones, and the panes of the last few seconds.
+ */
+public final class StateLog {
+  /** The new segments that start a compaction. */
+  private static final int MIN_NEW_COUNT = 16;
+
+  /**
+   * The same while a node loads the state, which must start again if its next segment is merged.
+   */
+  private static final int MIN_NEW_COUNT_WHILE_LOADING = 256;
+
+  /** The latest panes are not compacted, so that a node that is behind can still read them. */
+  private static final int RECENT_PANE_COUNT = 8;
+
+  /** A packed key group is read and written as a whole. */
+  private static final long MAX_PACKED_BYTES = 8 << 20;
+
+  private final OutputState output;
+  private final StateHolders holders;
+  private final NavigableMap<Long, StateSegment> segments = new TreeMap<>();
+  private final CompactionPolicy mergePolicy = new CompactionPolicy(Long.MAX_VALUE);
+  private final CompactionPolicy packPolicy = new CompactionPolicy(MAX_PACKED_BYTES);
+
+  /** The ends of the input that an operator has given up. No later window starts before them. */
+  private final NavigableSet<Long> restarts = new TreeSet<>();
+
+  private @Nullable Compaction compaction;
+  private long byteCount;
+
+  /** Whether a pane has been added since the policies were last asked. */
+  private boolean hasNewPane;
+
+  StateLog(OutputState output, KeyGroups keyGroups) {
+    this.output = output;
+    holders = new StateHolders(getViewId(), keyGroups);
+  }
+
+  public int getViewId() {
+    return output.getId().definitionId();
+  }
+
+  public String getName() {
+    return output.getName();
+  }
+
+  public StateHolders getHolders() {
+    return holders;
+  }
+
+  /** Returns the size of one copy of all segments. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  public Optional<Compaction> findCompaction() {
+    return Optional.ofNullable(compaction);
+  }
+
+  /** Returns the segments that end after {@code timeMillis}, in time order. */
+  public Collection<StateSegment> getSegmentsAfter(long timeMillis) {
+    long startMillis = findSegment(timeMillis).map(StateSegment::startMillis).orElse(timeMillis);
+    return Collections.unmodifiableCollection(segments.tailMap(startMillis).values());
+  }
+
+  /** Returns the start of the first step that is not published. */
+  public long getUnpublishedMillis() {
+    return output.getNextWindowStart();
+  }
+
+  /**
+   * Returns the first unpublished step from the step boundary {@code timeMillis} on. There is none
+   * if the view has been replaced by one without running state.
+   */
+  public Optional<Step> findStepFrom(long timeMillis) {
+    long startMillis = output.skipLostTime(Math.max(timeMillis, getUnpublishedMillis()));
+    while (!output.getVersion(startMillis).hasRunningState()) {
+      if (output.getVersionEnd(startMillis) == Long.MAX_VALUE) {
+        return Optional.empty();
+      }
+      startMillis = output.skipLostTime(output.getVersionEnd(startMillis));
+    }
+    return Optional.of(getStep(startMillis));
+  }
+
+  /** Returns the interval of {@code step}. It exists once the step or its window has input. */
+  public Optional<StepWindow> findWindow(Step step) {
+    return output.getPendingWindows().get(step.startMillis()) instanceof StepWindow window
+        ? Optional.of(window)
+        : Optional.empty();
+  }
+
+  Optional<StepWindow> findLatestWindow() {
+    return Optional.ofNullable(output.getPendingWindows().lastEntry())
+        .map(entry -> entry.getValue() instanceof StepWindow window ? window : null);
+  }
+
+  /** Returns the start of the first incomplete pane, or the highest long. */
+  public long getFirstPaneStart() {
+    return streamPanes().mapToLong(Pane::startMillis).findFirst().orElse(Long.MAX_VALUE);
+  }
+
+  private Stream<Pane> streamPanes() {
+    return output.getPendingWindows().values().stream()
+        .filter(StepWindow.class::isInstance)
+        .flatMap(window -> window.getPanes().stream());
+  }
+
+  Step getStep(long startMillis) {
+    WindowStarts starts = output.findWindowStarts(startMillis).orElseThrow();
+    return new Step(
+        output.getVersion(startMillis).view().orElseThrow(),
+        starts.stateStartMillis(),
+        starts.getStart(startMillis),
+        startMillis,
+        output.getWindowEnd(startMillis));
+  }
+
+  /** Returns whether the input of {@code timeMillis} is in a segment. */
+  public boolean containsInput(long timeMillis) {
+    return findSegment(timeMillis).isPresent();
+  }
+
+  private Optional<StateSegment> findSegment(long timeMillis) {
+    return Optional.ofNullable(segments.floorEntry(timeMillis))
+        .map(Map.Entry::getValue)
+        .filter(segment -> segment.endMillis() > timeMillis);
+  }
+
+  /** Returns whether the window of {@code step} can have input from earlier steps. */
+  boolean hasEarlierInput(Step step) {
+    Map.Entry<Long, StateSegment> last = segments.lowerEntry(step.startMillis());
+    return (last != null && last.getValue().endMillis() > step.windowStartMillis())
+        || streamPanes()
+            .takeWhile(pane -> pane.startMillis() < step.startMillis())
+            .anyMatch(pane -> pane.startMillis() >= step.windowStartMillis());
+  }
+
+  Stream<Long> streamChunkIds() {
+    return segments.values().stream().flatMap(StateSegment::streamChunkIds);
+  }
+
+  /** Returns the latest restart before {@code endMillis}, or 0. */
+  long getRestartBefore(long endMillis) {
+    return Objects.requireNonNullElse(restarts.lower(endMillis), 0L);
+  }
+
+  /**
+   * Gives up the input of a pane or segment, and returns the chunks of the results that depend on
+   * it. A step that ends with it is skipped. The windows of later ones start at its end.
+   */
+  List<Command.CommitResult> skipInput(long startMillis, long endMillis) {
+    List<Command.CommitResult> removed = new ArrayList<>();
+    for (PendingWindow step : output.getPendingWindows().values()) {
+      if (step.isSkipped()
+          || step.endMillis() <= startMillis
+          || step.getWindowStartMillis() >= endMillis) {
+        continue;
+      }
+      if (step.endMillis() <= endMillis) {
+        restarts.add(step.startMillis());
+        removed.addAll(step.skip());
+      } else {
+        removed.addAll(step.startGeneration());
+      }
+    }
+    restarts.headSet(getRestartBefore(getUnpublishedMillis())).clear();
+    restarts.add(endMillis);
+    findCompaction().ifPresent(cancelled -> removed.addAll(cancelled.listResultChunks()));
+    compaction = null;
+    return removed;
+  }
+
+  void addPane(Pane pane) {
+    addSegment(StateSegment.create(pane, false));
+    hasNewPane = true;
+  }
+
+  private void addSegment(StateSegment segment) {
+    segments.put(segment.startMillis(), segment);
+    byteCount += segment.getByteCount();
+  }
+
+  private void deleteSegment(StateSegment segment, ChunkTable chunks) {
+    segments.remove(segment.startMillis());
+    byteCount -= segment.getByteCount();
+    segment.streamChunkIds().forEach(chunks::release);
+  }
+
+  /**
+   * Applies a complete compaction, deletes what no window needs, and starts the next compaction.
+   */
+  void update(ChunkTable chunks) {
+    if (compaction != null && compaction.isComplete()) {
+      compaction.getInputs().forEach(input -> deleteSegment(input, chunks));
+      addSegment(StateSegment.create(compaction, compaction.getKind() == Compaction.Kind.PACK));
+      compaction = null;
+    }
+    Optional<Step> first = findStepFrom(0);
+    deleteBefore(first.map(Step::windowStartMillis).orElse(Long.MAX_VALUE), chunks);
+    if (compaction == null && hasNewPane && first.isPresent() && !segments.isEmpty()) {
+      hasNewPane = false;
+      startCompaction(first.get());
+    }
+  }
+
+  /** The inputs of a compaction stay until all of them can be deleted. */
+  void deleteBefore(long timeMillis, ChunkTable chunks) {
+    if (compaction != null && compaction.endMillis() <= timeMillis) {
+      compaction.listResultChunks().stream()
+          .flatMap(result -> result.chunk().stream())
+          .forEach(chunk -> chunks.release(chunk.chunkId()));
+      compaction = null;
+    }
+    long limitMillis =
+        compaction == null ? timeMillis : Math.min(timeMillis, compaction.startMillis());
+    while (!segments.isEmpty() && segments.firstEntry().getValue().endMillis() <= limitMillis) {
+      deleteSegment(segments.firstEntry().getValue(), chunks);
+    }
+  }
+
+  /** The inputs lie in the window of {@code step}, and have no incomplete pane between them. */
+  private void startCompaction(Step step) {
+    Window window = step.view().window();
+    int minCount = holders.isLoading() ? MIN_NEW_COUNT_WHILE_LOADING : MIN_NEW_COUNT;
+    boolean isSliding = window.kind() == Window.Kind.HOP;
+    long paneMillis = Math.min(window.stepMillis(), StageGraph.PANE_MILLIS);
+    long endMillis =
+        Math.min(
+            Math.min(step.endMillis(), segments.lastEntry().getValue().endMillis())
+                - RECENT_PANE_COUNT * paneMillis,
+            getFirstPaneStart());
+    Compaction.Kind kind = Compaction.Kind.MERGE;
+    List<StateSegment> inputs =
+        mergePolicy.selectInputs(
+            segments,
+            Math.max(step.windowStartMillis(), isSliding ? step.startMillis() : 0),
+            endMillis,
+            minCount);
+    // The steps of a short window are deleted before packing them would pay.
+    if (inputs.isEmpty() && isSliding && window.sizeMillis() / paneMillis > 2 * MIN_NEW_COUNT) {
+      kind = Compaction.Kind.PACK;
+      inputs =
+          packPolicy.selectInputs(
+              segments,
+              step.windowStartMillis(),
+              Math.min(endMillis, step.startMillis()),
+              minCount);
+    }
+    compaction = inputs.isEmpty() ? null : new Compaction(step.view(), kind, inputs);
+  }
+
+  void restore(WireReader reader) {
+    holders.restore(reader);
+    reader.readList(StateSegment::readFrom).forEach(this::addSegment);
+    restarts.addAll(reader.readList(WireReader::readVarLong));
+    mergePolicy.restore(reader);
+    packPolicy.restore(reader);
+    hasNewPane = reader.readBoolean();
+    if (reader.readBoolean()) {
+      compaction =
+          new Compaction(
+              findStepFrom(0).orElseThrow().view(),
+              reader.readEnum(Compaction.Kind.values()),
+              List.copyOf(segments.subMap(reader.readVarLong(), reader.readVarLong()).values()));
+      compaction.readProgress(reader);
+    }
+  }
+
+  void writeTo(WireWriter writer) {
+    holders.writeTo(writer);
+    writer.writeList(segments.values(), StateSegment::writeTo);
+    writer.writeList(restarts, (millis, target) -> target.writeVarLong(millis));
+    mergePolicy.writeTo(writer);
+    packPolicy.writeTo(writer);
+    writer.writeBoolean(hasNewPane).writeBoolean(compaction != null);
+    if (compaction != null) {
+      writer.writeEnum(compaction.getKind());
+      writer.writeVarLong(compaction.startMillis()).writeVarLong(compaction.endMillis());
+      compaction.writeProgress(writer);
+    }
+  }
+}
