@@ -62,16 +62,15 @@ public final class AggregateBinder {
     return FUNCTION_NAMES.contains(name);
   }
 
-  static boolean isAggregate(SqlNode node) {
-    return node instanceof SqlCall call
-        && (call.isA(MODIFIER_KINDS) || isAggregateName(ExpressionBinder.getName(call)));
+  static boolean isAggregateCall(SqlCall call) {
+    return call.isA(MODIFIER_KINDS) || isAggregateName(ExpressionBinder.getName(call));
   }
 
   List<Aggregate> getAggregates() {
     return aggregates;
   }
 
-  /** Returns the group expression of a {@code node} that satisfies {@link #isAggregate}. */
+  /** Returns the group expression of a {@code node} that satisfies {@link #isAggregateCall}. */
   Expression bindAggregate(SqlCall node) {
     boolean hasFilter = node.getKind() == SqlKind.FILTER;
     Expression filter =

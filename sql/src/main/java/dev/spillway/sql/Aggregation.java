@@ -37,11 +37,11 @@ final class Aggregation {
   }
 
   /** Returns whether {@code root} has a call that can only be evaluated on a group, or an alias. */
-  private static boolean hasGroupNode(SqlNode root, Predicate<SqlNode> isAlias) {
+  private boolean hasGroupNode(SqlNode root, Predicate<SqlNode> isAlias) {
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(root));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
-      if (AggregateBinder.isAggregate(node)
+      if (recordBinder.isAggregate(node)
           || node.getKind() == SqlKind.OVER
           || WindowBinder.findWindowProperty(node) != null
           || isAlias.test(node)) {
@@ -75,7 +75,7 @@ final class Aggregation {
 
   /** The caller binds the names that satisfy {@code isAlias}. */
   @Nullable Expression bindGroupNode(SqlNode node, Predicate<SqlNode> isAlias) {
-    if (AggregateBinder.isAggregate(node)) {
+    if (recordBinder.isAggregate(node)) {
       return aggregateBinder.bindAggregate((SqlCall) node);
     }
     Expression bound = WindowBinder.findWindowProperty(node);

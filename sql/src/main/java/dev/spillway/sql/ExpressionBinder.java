@@ -302,8 +302,15 @@ final class ExpressionBinder {
     return result;
   }
 
+  /** A UDF that is older than the built-in aggregate of its name keeps that name. */
+  boolean isAggregate(SqlNode node) {
+    return node instanceof SqlCall call
+        && AggregateBinder.isAggregateCall(call)
+        && catalog.findFunction(getName(call)).isEmpty();
+  }
+
   private Expression bindFunction(SqlCall call) {
-    if (AggregateBinder.isAggregate(call)) {
+    if (isAggregate(call)) {
       throw new SqlException(
           call,
           "an aggregate is allowed only in SELECT and HAVING of a query with GROUP BY, and not inside another aggregate");

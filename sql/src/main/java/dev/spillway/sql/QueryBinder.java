@@ -314,7 +314,7 @@ final class QueryBinder {
     ExpressionBinder binder = createBinder(input);
     addFilter(view, binder, "WHERE", select.getWhere());
     Aggregation aggregation = null;
-    if (isAggregating(select)) {
+    if (isAggregating(select, binder)) {
       SelectAliases aliases = new SelectAliases(select, input.scope());
       aggregation = bindGroupBy(select, view, binder, aliases.createKeyBinder(binder));
       addFilter(
@@ -330,7 +330,7 @@ final class QueryBinder {
           createBinder(output)
               .withRule(
                   node ->
-                      node.getKind() == SqlKind.OVER || AggregateBinder.isAggregate(node)
+                      node.getKind() == SqlKind.OVER || selectBinder.isAggregate(node)
                           ? selectBinder.bindValue(node)
                           : null);
       addFilter(view, qualifyBinder, "QUALIFY", select.getQualify());
@@ -384,12 +384,12 @@ final class QueryBinder {
     return select.getFrom();
   }
 
-  private static boolean isAggregating(SqlSelect select) {
+  private static boolean isAggregating(SqlSelect select, ExpressionBinder binder) {
     return select.getGroup() != null
         || select.getHaving() != null
         || select.getSelectList().stream()
             .map(QueryBinder::removeAlias)
-            .anyMatch(AggregateBinder::isAggregate);
+            .anyMatch(binder::isAggregate);
   }
 
   private Aggregation bindGroupBy(

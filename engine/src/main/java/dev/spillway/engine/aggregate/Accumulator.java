@@ -2,9 +2,6 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.sketch.SketchAccumulator;
-import dev.spillway.engine.aggregate.values.DistinctAccumulator;
-import dev.spillway.engine.aggregate.values.PercentileAccumulator;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;

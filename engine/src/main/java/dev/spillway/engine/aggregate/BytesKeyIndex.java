@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.KeyEncoding;
+import dev.spillway.engine.vector.RadixSorter;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;

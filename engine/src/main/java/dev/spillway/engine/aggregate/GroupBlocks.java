@@ -1,7 +1,6 @@
 package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

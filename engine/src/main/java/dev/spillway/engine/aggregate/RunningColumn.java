@@ -2,7 +2,6 @@ package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.vector.DataException;

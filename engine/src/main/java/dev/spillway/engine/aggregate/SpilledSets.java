@@ -1,6 +1,5 @@
 package dev.spillway.engine.aggregate;
 
-import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Run;
 import java.nio.ByteBuffer;

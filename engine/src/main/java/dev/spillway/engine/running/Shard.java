@@ -3,7 +3,7 @@ package dev.spillway.engine.running;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.RunningTable;
 import dev.spillway.engine.aggregate.SortedRuns;
-import dev.spillway.engine.aggregate.values.ValueSetAccumulator;
+import dev.spillway.engine.aggregate.ValueSetAccumulator;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.result.GroupClassifier;

@@ -3,12 +3,12 @@ package dev.spillway.engine.aggregate.sketch;
 import dev.spillway.engine.vector.Bytes;
 
 /** One byte for each register. */
-final class DenseRegisters extends Registers {
+public final class DenseRegisters extends Registers {
   private static final int OBJECT_BYTES = 48;
 
   private final byte[] ranks = new byte[REGISTER_COUNT];
 
-  DenseRegisters(Registers source) {
+  public DenseRegisters(Registers source) {
     for (int entry : source.listEntries()) {
       addEntry(entry);
     }
@@ -20,7 +20,7 @@ final class DenseRegisters extends Registers {
   }
 
   @Override
-  void addEntry(int entry) {
+  public void addEntry(int entry) {
     int register = getEntryRegister(entry);
     if (getEntryRank(entry) > ranks[register]) {
       noteRankChange(ranks[register], getEntryRank(entry));
@@ -29,7 +29,7 @@ final class DenseRegisters extends Registers {
   }
 
   @Override
-  int[] listEntries() {
+  public int[] listEntries() {
     int[] entries = new int[getUsedCount()];
     int count = 0;
     for (int start = 0; start < REGISTER_COUNT; start += Long.BYTES) {
@@ -44,7 +44,7 @@ final class DenseRegisters extends Registers {
   }
 
   @Override
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return OBJECT_BYTES + REGISTER_COUNT;
   }
 }

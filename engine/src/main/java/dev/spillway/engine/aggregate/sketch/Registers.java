@@ -8,13 +8,13 @@ package dev.spillway.engine.aggregate.sketch;
  * <p>An <em>entry</em> is a register's index and a rank in one int. The estimate depends only on
  * the final ranks, so it has the same bits for any order of values and any form of the registers.
  */
-abstract sealed class Registers permits SparseRegisters, DenseRegisters {
+public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   static final int INDEX_BITS = 14;
-  static final int REGISTER_COUNT = 1 << INDEX_BITS;
+  public static final int REGISTER_COUNT = 1 << INDEX_BITS;
   static final int RANK_BITS = 6;
 
   /** With this limit, {@link #inverseSum} fits a long. It matters only beyond 10^18 values. */
-  static final int MAX_RANK = 48;
+  public static final int MAX_RANK = 48;
 
   private static final double ALPHA = 0.5 / StrictMath.log(2);
 
@@ -24,20 +24,20 @@ abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   /** The sum of 2^(MAX_RANK - rank) over those registers. */
   private long inverseSum;
 
-  static int createEntry(int register, int rank) {
+  public static int createEntry(int register, int rank) {
     return register << RANK_BITS | rank;
   }
 
-  static int toEntry(long hash) {
+  public static int toEntry(long hash) {
     int rank = Math.min(Long.numberOfLeadingZeros(hash << INDEX_BITS) + 1, MAX_RANK);
     return createEntry((int) (hash >>> (Long.SIZE - INDEX_BITS)), rank);
   }
 
-  static int getEntryRegister(int entry) {
+  public static int getEntryRegister(int entry) {
     return entry >>> RANK_BITS;
   }
 
-  static int getEntryRank(int entry) {
+  public static int getEntryRank(int entry) {
     return entry & ((1 << RANK_BITS) - 1);
   }
 
@@ -45,14 +45,14 @@ abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   abstract int getRank(int register);
 
   /** Raises the entry's register to the entry's rank, unless it is higher already. */
-  abstract void addEntry(int entry);
+  public abstract void addEntry(int entry);
 
   /** Returns the entries of the used registers, in ascending order. */
-  abstract int[] listEntries();
+  public abstract int[] listEntries();
 
-  abstract long getMemoryBytes();
+  public abstract long getMemoryBytes();
 
-  final int getUsedCount() {
+  public final int getUsedCount() {
     return usedCount;
   }
 
@@ -66,12 +66,12 @@ abstract sealed class Registers permits SparseRegisters, DenseRegisters {
     return rank == 0 ? 0 : 1L << (MAX_RANK - rank);
   }
 
-  final long estimateCount() {
+  public final long estimateCount() {
     return estimateCount(usedCount, inverseSum);
   }
 
   /** Returns the estimate after a merge with {@code other}, and changes neither. */
-  final long estimateUnion(Registers other) {
+  public final long estimateUnion(Registers other) {
     int unionUsedCount = usedCount;
     long unionSum = inverseSum;
     for (int entry : other.listEntries()) {

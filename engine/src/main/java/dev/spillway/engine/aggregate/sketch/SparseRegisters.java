@@ -12,7 +12,7 @@ import java.util.Arrays;
  * <p>The table uses linear probing, and a register's home slot is its index scaled to the table. So
  * one scan finds all entries of a register, and ascending registers are read in memory order.
  */
-final class SparseRegisters extends Registers {
+public final class SparseRegisters extends Registers {
   private static final int MIN_SLOT_COUNT = 4;
   private static final int OBJECT_BYTES = 48;
 
@@ -35,14 +35,14 @@ final class SparseRegisters extends Registers {
 
   /** {@link #reserve} must have made space for the entry. */
   @Override
-  void addEntry(int entry) {
+  public void addEntry(int entry) {
     if (getEntryRank(entry) > getRank(getEntryRegister(entry))) {
       addStepEntry(entry, 0);
     }
   }
 
   /** Adds an entry of the latest step. {@link #reserve} must have made space for it. */
-  void addStepEntry(int entry, int step) {
+  public void addStepEntry(int entry, int step) {
     int register = getEntryRegister(entry);
     int oldRank = 0;
     int slot = getHomeSlot(register);
@@ -62,7 +62,7 @@ final class SparseRegisters extends Registers {
   }
 
   /** Removes an entry of the oldest step, unless a later step has displaced it. */
-  void removeStepEntry(int entry, int step) {
+  public void removeStepEntry(int entry, int step) {
     int register = getEntryRegister(entry);
     for (int slot = getHomeSlot(register); slots[slot] != 0; slot = getNextSlot(slot)) {
       if (slots[slot] == createSlot(entry, step)) {
@@ -75,14 +75,14 @@ final class SparseRegisters extends Registers {
   }
 
   /** Ensures that {@code addedCount} further entries fit. */
-  void reserve(int addedCount) {
+  public void reserve(int addedCount) {
     if (countRequiredSlots(size + addedCount) > slots.length) {
       resize(countRequiredSlots(size + addedCount));
     }
   }
 
   /** Frees the memory of a table that is far larger than its entries need. */
-  void shrink() {
+  public void shrink() {
     if (4 * countRequiredSlots(size) < slots.length) {
       resize(2 * countRequiredSlots(size));
     }
@@ -135,7 +135,7 @@ final class SparseRegisters extends Registers {
 
   /** Only for registers without steps, which have one entry each. */
   @Override
-  int[] listEntries() {
+  public int[] listEntries() {
     int[] entries = new int[size];
     int count = 0;
     for (long content : slots) {
@@ -148,7 +148,7 @@ final class SparseRegisters extends Registers {
   }
 
   @Override
-  long getMemoryBytes() {
+  public long getMemoryBytes() {
     return OBJECT_BYTES + 8L * slots.length;
   }
 }

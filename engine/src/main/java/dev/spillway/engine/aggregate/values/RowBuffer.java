@@ -1,6 +1,6 @@
 package dev.spillway.engine.aggregate.values;
 
-import dev.spillway.engine.aggregate.RadixSorter;
+import dev.spillway.engine.vector.RadixSorter;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 

@@ -17,6 +17,11 @@ import java.util.List;
  * No change costs more than the pages that it touches, because nothing is ever rehashed.
  */
 public abstract sealed class ValueSet permits ValuePage, ValueBranch, SpilledLeaf {
+  /** Returns a set that must stay empty. */
+  public static ValueSet createEmptySet() {
+    return new ValuePage(true, false);
+  }
+
   /** Returns the number of entries. */
   public abstract long getSize();
 

@@ -1,4 +1,4 @@
-package dev.spillway.engine.aggregate;
+package dev.spillway.engine.vector;
 
 /** Sorts ranges of unsigned keys in place, and moves a parallel array of groups with them. */
 public final class RadixSorter {

@@ -1,11 +1,11 @@
-package dev.spillway.engine.aggregate.sketch;
+package dev.spillway.engine.aggregate;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.Accumulator;
-import dev.spillway.engine.aggregate.LargeAccumulator;
-import dev.spillway.engine.aggregate.SlidingAccumulator;
+import dev.spillway.engine.aggregate.sketch.DenseRegisters;
+import dev.spillway.engine.aggregate.sketch.Registers;
+import dev.spillway.engine.aggregate.sketch.SparseRegisters;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the number of unused registers since the previous one in place of its index, which makes it one
  * or two bytes. Stored states depend on {@link #hashValue}, so that cannot change.
  */
-public final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
+final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
   /** More sparse entries would take as much memory as dense registers. */
   private static final int MAX_SPARSE_COUNT = 640;
 

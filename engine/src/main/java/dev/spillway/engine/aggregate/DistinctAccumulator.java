@@ -1,25 +1,23 @@
-package dev.spillway.engine.aggregate.values;
+package dev.spillway.engine.aggregate;
 
-import dev.spillway.engine.aggregate.SlidingAccumulator;
+import dev.spillway.engine.aggregate.values.ValueSet;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** COUNT(DISTINCT). It keeps the values themselves, so a collision of hashes changes no result. */
-public final class DistinctAccumulator extends ValueSetAccumulator {
+final class DistinctAccumulator extends ValueSetAccumulator {
   private final DataType argumentType;
 
-  public DistinctAccumulator(DataType argumentType) {
+  DistinctAccumulator(DataType argumentType) {
     this(argumentType, false);
   }
 
   private DistinctAccumulator(DataType argumentType, boolean isSliding) {
-    super(new ValueCodec(false, !KeyEncoding.isFixedWidth(argumentType)), isSliding);
+    super(false, !KeyEncoding.isFixedWidth(argumentType), isSliding);
     this.argumentType = argumentType;
   }
 
@@ -39,7 +37,7 @@ public final class DistinctAccumulator extends ValueSetAccumulator {
       }
       long value = input.values[row];
       if (isFixedWidth) {
-        addValue(groupByRow[row], KeyEncoding.toSortable(argumentType, value), ValueCodec.NO_TEXT);
+        addValue(groupByRow[row], KeyEncoding.toSortable(argumentType, value));
       } else if (argumentType.kind() == TypeKind.STRING) {
         addText(groupByRow[row], input.arena, value);
       } else {
@@ -50,34 +48,13 @@ public final class DistinctAccumulator extends ValueSetAccumulator {
     }
   }
 
-  private void addText(int group, ByteArena arena, long slice) {
-    int offset = ByteArena.getOffset(slice);
-    int length = ByteArena.getLength(slice);
-    addValue(
-        group,
-        ValueCodec.hashText(arena.getArray(), offset, length),
-        Arrays.copyOfRange(arena.getArray(), offset, offset + length));
+  @Override
+  protected void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row) {
+    result.setRaw(row, countUnion(set, pendingSet));
   }
 
   @Override
-  void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row) {
-    if (set.getSize() == 0 || pendingSet.getSize() == 0) {
-      result.setRaw(row, set.getSize() + pendingSet.getSize());
-      return;
-    }
-    AtomicLong count = new AtomicLong(set.getSize());
-    getHelperThreads()
-        .runForEach(
-            pendingSet.listLeaves(),
-            pendingSet.getSize(),
-            leaf ->
-                count.addAndGet(
-                    set.countMissing(ValueSet.readLeaf(leaf), 0, (int) leaf.getSize())));
-    result.setRaw(row, count.get());
-  }
-
-  @Override
-  void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row) {
+  protected void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row) {
     long count = 0;
     for (ValueSet range : ranges) {
       count += range.getSize();

@@ -3,13 +3,10 @@ package dev.spillway.engine.aggregate.values;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.Accumulator;
-import dev.spillway.engine.aggregate.LargeAccumulator;
-import dev.spillway.engine.aggregate.SlidingAccumulator;
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Iterators;
 import dev.spillway.engine.spill.Run;
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,22 +16,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate whose state is a {@link ValueSet} for each group.
- *
- * <p>In a sliding window every set has counts, and an expiring step is added again with the
- * opposite sign. A value thus disappears with the last step that has it.
+ * A {@link ValueSet} for each group, from which a subclass computes a result.
  *
  * <p>A set can exceed any block and the heap. It is then encoded as several {@linkplain
  * #encodeSlices slices}, and a group's values are the union of its set in memory and the runs that
  * are {@linkplain #attachRuns attached} to it. The state of a long window instead {@linkplain
  * #spillLargeSets spills the leaves} of such a set.
  */
-public abstract sealed class ValueSetAccumulator implements LargeAccumulator, SlidingAccumulator
-    permits DistinctAccumulator, PercentileAccumulator {
+public abstract class GroupSets {
   /** What a page takes in memory without its entries, and does not take when it is encoded. */
   private static final int EMPTY_PAGE_BYTES = 64;
 
@@ -55,8 +49,9 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
   private long setBytes;
   private HelperThreads helpers = HelperThreads.NONE;
 
-  ValueSetAccumulator(ValueCodec stateCodec, boolean isSliding) {
-    this.stateCodec = stateCodec;
+  /** If {@code isSliding}, the sets in memory have counts even if the encoded ones do not. */
+  protected GroupSets(boolean hasCounts, boolean hasTexts, boolean isSliding) {
+    stateCodec = new ValueCodec(hasCounts, hasTexts);
     runCodec = new ValueCodec(stateCodec.hasCounts() || isSliding, stateCodec.hasTexts());
     emptySet = runCodec.createBatch().entries;
     spilledLeaves = new SpilledLeaves(runCodec);
@@ -64,33 +59,60 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
   }
 
   /** Sets the result of the union of two sets in memory, without building that union. */
-  abstract void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row);
+  protected abstract void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row);
 
   /** Sets the result of consecutive key ranges. Each iteration reads them from the disk again. */
-  abstract void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row);
+  protected abstract void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row);
 
-  @Override
   public final void grow(int capacity) {
     sets = Arrays.copyOf(sets, capacity);
   }
 
-  @Override
   public final long getMemoryBytes() {
     return 4L * sets.length + setBytes + rows.getMemoryBytes();
   }
 
-  @Override
   public final void setHelperThreads(List<? extends Executor> threads) {
     helpers = new HelperThreads(threads);
   }
 
   /** Only one thread may read the leaves that are on disk. */
-  final HelperThreads getHelperThreads() {
+  private HelperThreads getHelperThreads() {
     return getSpilledBytes() > 0 ? HelperThreads.NONE : helpers;
   }
 
-  /** Adds the value of one row. {@code text} is ignored if the values have a fixed width. */
-  final void addValue(int group, long key, byte[] text) {
+  /** Returns the number of entries of the union of the arguments of {@link #loadSets}. */
+  protected final long countUnion(ValueSet set, ValueSet pendingSet) {
+    if (set.getSize() == 0 || pendingSet.getSize() == 0) {
+      return set.getSize() + pendingSet.getSize();
+    }
+    AtomicLong count = new AtomicLong(set.getSize());
+    getHelperThreads()
+        .runForEach(
+            pendingSet.listLeaves(),
+            pendingSet.getSize(),
+            leaf ->
+                count.addAndGet(
+                    set.countMissing(ValueSet.readLeaf(leaf), 0, (int) leaf.getSize())));
+    return count.get();
+  }
+
+  /** Adds one row's value of a fixed width. */
+  protected final void addValue(int group, long key) {
+    addRow(group, key, ValueCodec.NO_TEXT);
+  }
+
+  /** Adds one row's value, which is a slice of {@code arena}. */
+  protected final void addText(int group, ByteArena arena, long slice) {
+    int offset = ByteArena.getOffset(slice);
+    int length = ByteArena.getLength(slice);
+    addRow(
+        group,
+        ValueCodec.hashText(arena.getArray(), offset, length),
+        Arrays.copyOfRange(arena.getArray(), offset, offset + length));
+  }
+
+  private void addRow(int group, long key, byte[] text) {
     rows.addRow(group, key, text);
     if (rows.isFull()) {
       drainRows();
@@ -121,22 +143,10 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     sets[group] = set.getSize() == 0 ? null : set;
   }
 
-  @Override
-  public final void merge(WireReader reader, int[] groups) {
-    addStates(reader, groups, 1);
-  }
-
-  @Override
-  public final void addStep(WireReader states, int[] groups, int step) {
-    addStates(states, groups, 1);
-  }
-
-  @Override
-  public final void expireStep(WireReader states, int[] groups, int step) {
-    addStates(states, groups, -1);
-  }
-
-  private void addStates(WireReader reader, int[] groups, int sign) {
+  /**
+   * Adds one encoded set to each of {@code groups}. With counts, a {@code sign} of -1 removes it.
+   */
+  protected final void addStates(WireReader reader, int[] groups, int sign) {
     ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
     ValueBatch batch = runCodec.createBatch();
     for (int group : groups) {
@@ -149,8 +159,8 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     spilledLeaves.clearCache();
   }
 
-  @Override
-  public final void validate(WireReader reader, int groupCount, DataType type) {
+  /** Reads {@code groupCount} encoded sets, and throws unless they can be added. */
+  protected final void validateStates(WireReader reader, int groupCount) {
     ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
     ValueBatch batch = runCodec.createBatch();
     for (int readCount = 0; readCount < groupCount; ) {
@@ -163,7 +173,6 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     }
   }
 
-  @Override
   public final int countValueBytes(int[] groups) {
     return countValueBytes(groups, Integer.MAX_VALUE);
   }
@@ -194,7 +203,6 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     return !runsByGroup.isEmpty() && runsByGroup.containsKey(group);
   }
 
-  @Override
   public final void write(WireWriter writer, int[] groups) {
     for (int group : groups) {
       writeSet(writer, group);
@@ -295,7 +303,6 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     sets[group] = replacement;
   }
 
-  @Override
   public final void load(int group, ValueVector result, int row) {
     if (hasRuns(group)) {
       loadRanges(() -> new SetMerger(listSources(group), runCodec), result, row);
@@ -305,10 +312,9 @@ public abstract sealed class ValueSetAccumulator implements LargeAccumulator, Sl
     spilledLeaves.clearCache();
   }
 
-  @Override
-  public final void loadWith(
-      int group, Accumulator pending, int pendingGroup, ValueVector result, int row) {
-    ValueSetAccumulator other = (ValueSetAccumulator) pending;
+  /** As {@link #load}, for the union with {@code pendingGroup} of {@code other}. */
+  protected final void loadUnion(
+      int group, GroupSets other, int pendingGroup, ValueVector result, int row) {
     if (hasRuns(group) || other.hasRuns(pendingGroup)) {
       loadRanges(
           () -> {

@@ -1,6 +1,6 @@
-package dev.spillway.engine.aggregate.values;
+package dev.spillway.engine.aggregate;
 
-import dev.spillway.engine.aggregate.SlidingAccumulator;
+import dev.spillway.engine.aggregate.values.ValueSet;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
@@ -18,7 +18,7 @@ import java.util.function.LongUnaryOperator;
  * than 2^-7, or 0.8%. That is a DDSketch with 64 fixed buckets per power of two. No bucket depends
  * on other values, so neither does the result on the order of merging.
  */
-public final class PercentileAccumulator extends ValueSetAccumulator {
+final class PercentileAccumulator extends ValueSetAccumulator {
   /** The bits of a double's fraction that a bucket omits. */
   private static final int DROPPED_BITS = 46;
 
@@ -28,8 +28,8 @@ public final class PercentileAccumulator extends ValueSetAccumulator {
   private final DataType argumentType;
   private final boolean isApproximate;
 
-  public PercentileAccumulator(Aggregate aggregate) {
-    super(new ValueCodec(true, false), false);
+  PercentileAccumulator(Aggregate aggregate) {
+    super(true, false, false);
     this.aggregate = aggregate;
     argumentType = aggregate.argument().type();
     isApproximate = aggregate.function() == AggregateFunction.APPROX_PERCENTILE;
@@ -46,8 +46,7 @@ public final class PercentileAccumulator extends ValueSetAccumulator {
       int row = selection.rows[index];
       if (!input.isAbsent(row)) {
         long sortable = KeyEncoding.toSortable(argumentType, input.values[row]);
-        addValue(
-            groupByRow[row], isApproximate ? toBucket(sortable) : sortable, ValueCodec.NO_TEXT);
+        addValue(groupByRow[row], isApproximate ? toBucket(sortable) : sortable);
       }
     }
   }
@@ -67,13 +66,13 @@ public final class PercentileAccumulator extends ValueSetAccumulator {
   }
 
   @Override
-  void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row) {
+  protected void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row) {
     long totalCount = set.getTotalCount() + pendingSet.getTotalCount();
     interpolate(totalCount, rank -> selectKey(set, pendingSet, rank), result, row);
   }
 
   @Override
-  void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row) {
+  protected void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row) {
     long totalCount = 0;
     for (ValueSet range : ranges) {
       totalCount += range.getTotalCount();
@@ -118,7 +117,7 @@ public final class PercentileAccumulator extends ValueSetAccumulator {
     long lastKey = 0;
     for (ValueSet range : ranges) {
       if (remainingRank <= range.getTotalCount()) {
-        return selectKey(range, new ValuePage(true, false), remainingRank);
+        return selectKey(range, ValueSet.createEmptySet(), remainingRank);
       }
       remainingRank -= range.getTotalCount();
       lastKey = range.getLastKey();
