@@ -46,7 +46,7 @@ final class UdfRemover {
         rewrite(aggregate.argument()),
         rewritePredicate(aggregate.filter()),
         aggregate.type(),
-        aggregate.fraction());
+        aggregate.fractions());
   }
 
   private static Expression rewritePredicate(Expression predicate) {

@@ -80,7 +80,12 @@ final class Plans {
         addOutput("k" + index, getKey(index));
       }
       for (int index = 0; index < aggregates.length; index++) {
-        addOutput("a" + index, new Expression.AggregateReference(aggregates[index].type(), index));
+        Expression result = new Expression.AggregateReference(aggregates[index].type(), index);
+        addOutput(
+            "a" + index,
+            aggregates[index].function().isPercentile()
+                ? createCall(DataType.DOUBLE, ScalarFunction.ITEM, result, createLiteral(1))
+                : result);
       }
     }
 

@@ -21,6 +21,7 @@ import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Run;
 import java.io.IOException;
@@ -85,7 +86,11 @@ class SpilledMergeTest {
       createAggregate(AggregateFunction.COUNT_DISTINCT, NAME),
       createAggregate(AggregateFunction.APPROX_COUNT_DISTINCT, AMOUNT),
       new Aggregate(
-          AggregateFunction.PERCENTILE, ID, Expression.Literal.TRUE, DataType.DOUBLE, 0.7),
+          AggregateFunction.PERCENTILE,
+          ID,
+          Expression.Literal.TRUE,
+          DataType.collection(TypeKind.ARRAY, DataType.DOUBLE),
+          List.of(0.7, 0.1)),
       createAggregate(AggregateFunction.VAR_SAMP, SCORE)
     };
   }

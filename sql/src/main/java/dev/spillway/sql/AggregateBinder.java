@@ -152,10 +152,36 @@ public final class AggregateBinder {
         && literal.value() instanceof Double fraction
         && fraction >= 0
         && fraction <= 1) {
-      return addAggregate(new Aggregate(function, value, filter, DataType.DOUBLE, fraction));
+      return addPercentile(function, value, filter, fraction);
     }
     throw arguments.createError(
         1, "argument 2 of " + function + " must be a literal from 0 to 1, such as 0.95");
+  }
+
+  /** All percentiles of one value are elements of one aggregate, so that they share its state. */
+  private Expression addPercentile(
+      AggregateFunction function, Expression value, Expression filter, double fraction) {
+    List<Double> fractions = new ArrayList<>();
+    int index = 0;
+    for (; index < aggregates.size(); index++) {
+      Aggregate other = aggregates.get(index);
+      if (other.function() == function
+          && other.argument().equals(value)
+          && other.filter().equals(filter)) {
+        fractions.addAll(aggregates.remove(index).fractions());
+        break;
+      }
+    }
+    if (!fractions.contains(fraction)) {
+      fractions.add(fraction);
+    }
+    DataType type = DataType.collection(TypeKind.ARRAY, DataType.DOUBLE);
+    aggregates.add(index, new Aggregate(function, value, filter, type, fractions));
+    return Expressions.call(
+        DataType.DOUBLE,
+        ScalarFunction.ITEM,
+        new AggregateReference(type, index),
+        Expressions.createBigint(fractions.indexOf(fraction) + 1L));
   }
 
   private Expression bindVariance(String name, Expression argument, Expression filter) {
@@ -219,10 +245,7 @@ public final class AggregateBinder {
 
   private Expression addAggregate(
       AggregateFunction function, Expression argument, Expression filter) {
-    return addAggregate(createAggregate(function, argument, filter));
-  }
-
-  private Expression addAggregate(Aggregate aggregate) {
+    Aggregate aggregate = createAggregate(function, argument, filter);
     if (!aggregates.contains(aggregate)) {
       aggregates.add(aggregate);
     }

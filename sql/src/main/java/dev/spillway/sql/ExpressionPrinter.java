@@ -55,7 +55,7 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
         switch (function) {
           case COUNT_DISTINCT -> "COUNT(DISTINCT " + printAll(values) + ")";
           case PERCENTILE, APPROX_PERCENTILE ->
-              function + "(" + printAll(values) + ", " + aggregate.fraction() + ")";
+              function + "(" + printAll(values) + ", ARRAY" + aggregate.fractions() + ")";
           case FIRST_VALUE, LAST_VALUE -> function + "(" + print(values.getLast()) + ")";
           default ->
               function == AggregateFunction.COUNT && values.equals(List.of(Literal.TRUE))
@@ -87,6 +87,10 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
   }
 
   private String printCall(Call call) {
+    if (call.function() == ScalarFunction.ITEM
+        && call.arguments().getFirst() instanceof AggregateReference percentiles) {
+      return print(percentiles) + "[" + print(call.arguments().getLast()) + "]";
+    }
     String operator = INFIX_OPERATORS.get(call.function());
     if (operator != null) {
       return join(call.arguments(), this::printOperand, " " + operator + " ");

@@ -9,10 +9,11 @@ import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.math.BigDecimal;
+import java.util.StringJoiner;
 import java.util.function.LongUnaryOperator;
 
 /**
- * PERCENTILE and APPROX_PERCENTILE, from the count of each value.
+ * PERCENTILE and APPROX_PERCENTILE, from the count of each value. One state serves all fractions.
  *
  * <p>The approximate form first rounds each value to 7 significant bits, which changes it by less
  * than 2^-7, or 0.8%. That is a DDSketch with 64 fixed buckets per power of two. No bucket depends
@@ -87,12 +88,17 @@ final class PercentileAccumulator extends ValueSetAccumulator {
       result.setNull(row);
       return;
     }
-    double position = aggregate.fraction() * (totalCount - 1) + 1;
-    long lowerRank = (long) position;
-    double lower = toValue(selectKey.applyAsLong(lowerRank));
-    double upperWeight = position - lowerRank;
-    double upper = upperWeight == 0 ? lower : toValue(selectKey.applyAsLong(lowerRank + 1));
-    result.setDouble(row, lower == upper ? lower : (1 - upperWeight) * lower + upperWeight * upper);
+    StringJoiner array = new StringJoiner(",", "[", "]");
+    for (double fraction : aggregate.fractions()) {
+      double position = fraction * (totalCount - 1) + 1;
+      long lowerRank = (long) position;
+      double lower = toValue(selectKey.applyAsLong(lowerRank));
+      double upperWeight = position - lowerRank;
+      double upper = upperWeight == 0 ? lower : toValue(selectKey.applyAsLong(lowerRank + 1));
+      double value = lower == upper ? lower : (1 - upperWeight) * lower + upperWeight * upper;
+      array.add(Double.toString(value));
+    }
+    result.setString(row, array.toString());
   }
 
   /** Returns the lowest key at which the counts of both sets together reach {@code rank}. */

@@ -2,6 +2,7 @@ package dev.spillway.engine.plan;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
@@ -10,21 +11,25 @@ import java.util.function.UnaryOperator;
  * @param argument record expression, evaluated only where {@code filter} is TRUE
  * @param filter BOOLEAN record expression; {@link Expression.Literal#TRUE} without a FILTER clause
  * @param type the result type
- * @param fraction of a percentile, from 0 to 1; otherwise 0
+ * @param fractions of the percentiles, each from 0 to 1; empty for another function
  */
 public record Aggregate(
     AggregateFunction function,
     Expression argument,
     Expression filter,
     DataType type,
-    double fraction) {
+    List<Double> fractions) {
+  public Aggregate {
+    fractions = List.copyOf(fractions);
+    if (function.isPercentile() == fractions.isEmpty()) {
+      throw new IllegalArgumentException("fractions " + fractions + " are invalid for " + function);
+    }
+  }
+
   /** Creates an aggregate that is no percentile. */
   public Aggregate(
       AggregateFunction function, Expression argument, Expression filter, DataType type) {
-    this(function, argument, filter, type, 0);
-    if (function.isPercentile()) {
-      throw new IllegalArgumentException(function + " needs a fraction");
-    }
+    this(function, argument, filter, type, List.of());
   }
 
   /** Returns whether its state keeps strings of any length from its argument. */
@@ -40,7 +45,7 @@ public record Aggregate(
 
   /** Returns a copy with {@code mapper} applied to the argument and the filter. */
   public Aggregate mapExpressions(UnaryOperator<Expression> mapper) {
-    return new Aggregate(function, mapper.apply(argument), mapper.apply(filter), type, fraction);
+    return new Aggregate(function, mapper.apply(argument), mapper.apply(filter), type, fractions);
   }
 
   public void writeTo(WireWriter writer) {
@@ -49,7 +54,7 @@ public record Aggregate(
     filter.writeTo(writer);
     type.writeTo(writer);
     if (function.isPercentile()) {
-      writer.writeDouble(fraction);
+      writer.writeList(fractions, (fraction, output) -> output.writeDouble(fraction));
     }
   }
 
@@ -60,6 +65,6 @@ public record Aggregate(
         Expression.readFrom(reader),
         Expression.readFrom(reader),
         DataType.readFrom(reader),
-        function.isPercentile() ? reader.readDouble() : 0);
+        function.isPercentile() ? reader.readList(WireReader::readDouble) : List.of());
   }
 }

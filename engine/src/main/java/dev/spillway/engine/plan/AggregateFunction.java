@@ -21,11 +21,12 @@ public enum AggregateFunction {
   /** As COUNT_DISTINCT, with a standard error of 0.81%. */
   APPROX_COUNT_DISTINCT,
   /**
-   * A number, but no DECIMAL of more than 18 digits, to DOUBLE: the value at {@link
-   * Aggregate#fraction} of the sorted arguments, with linear interpolation. NULL without input.
+   * A number, but no DECIMAL of more than 18 digits, to an ARRAY of DOUBLE: the value at each of
+   * {@link Aggregate#fractions} of the sorted arguments, with linear interpolation. NULL without
+   * input.
    */
   PERCENTILE,
-  /** DOUBLE to DOUBLE: as PERCENTILE, of arguments that are rounded by less than 0.8%. */
+  /** As PERCENTILE, of DOUBLE arguments, which it rounds by less than 0.8%. */
   APPROX_PERCENTILE,
   /** A number to DOUBLE; NULL without input. The planner expresses STDDEV_POP as its SQRT. */
   VAR_POP,

@@ -37,7 +37,7 @@ class AccumulatorLawsTest {
   record Case(Aggregate aggregate, String values, Function<Random, Object> generator) {
     @Override
     public String toString() {
-      return aggregate.function() + " " + aggregate.fraction() + " of " + values;
+      return aggregate.function() + " " + aggregate.fractions() + " of " + values;
     }
 
     /** Most steps are small or empty, and some need a tree of three levels. */
@@ -216,7 +216,7 @@ class AccumulatorLawsTest {
     if (sorted.length == 0) {
       return null;
     }
-    double position = aggregate.fraction() * (sorted.length - 1);
+    double position = aggregate.fractions().getFirst() * (sorted.length - 1);
     double lower = sorted[(int) position];
     return lower + (position % 1) * (sorted[(int) Math.ceil(position)] - lower);
   }

@@ -5,13 +5,14 @@ import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Runs accumulators with a BIGINT or DOUBLE result on the single group 0. */
+/** Runs accumulators whose result is one number on the single group 0. */
 final class Accumulators {
   /** The method that sets a group's result. */
   interface Loader {
@@ -29,7 +30,8 @@ final class Accumulators {
   static Aggregate createPercentile(
       AggregateFunction function, DataType argumentType, double fraction) {
     Expression argument = new Expression.ColumnReference(argumentType, 0);
-    return new Aggregate(function, argument, Expression.Literal.TRUE, DataType.DOUBLE, fraction);
+    DataType type = DataType.collection(TypeKind.ARRAY, DataType.DOUBLE);
+    return new Aggregate(function, argument, Expression.Literal.TRUE, type, List.of(fraction));
   }
 
   static Accumulator accumulate(Aggregate aggregate, List<?> values) {
@@ -62,6 +64,9 @@ final class Accumulators {
     loader.load(0, result, 0);
     if (result.isAbsent(0)) {
       return null;
+    }
+    if (aggregate.function().isPercentile()) {
+      return Double.valueOf(result.getString(0).replaceAll("[\\[\\]]", ""));
     }
     return aggregate.type().equals(DataType.DOUBLE)
         ? (Number) result.getDouble(0)

@@ -146,7 +146,7 @@ public final class PlanRefresh {
                         normalize(entry.argument()),
                         normalize(entry.filter()),
                         ANY_EXACT_TYPE,
-                        entry.fraction()))
+                        entry.fractions()))
             .toList();
     aggregateIndexes =
         aggregates.stream().map(aggregates.stream().distinct().toList()::indexOf).toList();
