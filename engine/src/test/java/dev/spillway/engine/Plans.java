@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.Column;
@@ -72,6 +73,7 @@ final class Plans {
     private Expression filter = Literal.TRUE;
     private Expression having = Literal.TRUE;
     private Optional<TopK> topK = Optional.empty();
+    private Window window = Window.tumble(1000);
 
     ViewBuilder(List<Expression> keys, Aggregate... aggregates) {
       this.keys = keys;
@@ -105,6 +107,11 @@ final class Plans {
 
     ViewBuilder setFilter(Expression condition) {
       filter = condition;
+      return this;
+    }
+
+    ViewBuilder setWindow(Window replacement) {
+      window = replacement;
       return this;
     }
 
@@ -151,7 +158,7 @@ final class Plans {
           "v" + id,
           "",
           -DEAD_LETTERS,
-          1000,
+          window,
           Optional.empty(),
           filter,
           keys,

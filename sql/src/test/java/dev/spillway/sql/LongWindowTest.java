@@ -54,6 +54,7 @@ class LongWindowTest {
         "SELECT s, COUNT(DISTINCT b) FROM $windows $group, s"
             + RANKED
             + " ORDER BY PERCENTILE(d, 0.5)) <= 9",
+        "SELECT MIN(s), MAX(s || s), FIRST_VALUE(s), VAR_POP(b) FROM $windows $group",
         "SELECT k, s FROM $windows $group, s, k" + RANKED + ", s ORDER BY SUM(d)) = 1",
         "SELECT k FROM $windows $group, k"
             + RANKED

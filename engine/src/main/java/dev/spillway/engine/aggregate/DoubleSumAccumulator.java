@@ -23,6 +23,10 @@ final class DoubleSumAccumulator implements Accumulator {
   private static final int BIN_BITS = 30;
   private static final int BIN_COUNT = 4;
   private static final long BIN_MASK = (1L << BIN_BITS) - 1;
+
+  /** A bin up to this magnitude cannot overflow when the one below it carries into it. */
+  private static final long MAX_SMALL_BIN = 1L << 62;
+
   private static final int FRACTION_BITS = 52;
   private static final int MAX_BIN = (0x7FF + FRACTION_BITS) / BIN_BITS;
 
@@ -173,14 +177,50 @@ final class DoubleSumAccumulator implements Accumulator {
       result.setNull(row);
       return;
     }
-    BigInteger sum = BigInteger.ZERO;
-    for (int depth = 0; depth < BIN_COUNT; depth++) {
-      sum = sum.shiftLeft(BIN_BITS).add(BigInteger.valueOf(bins[group * BIN_COUNT + depth]));
-      if (carries.length > 0) {
-        sum = sum.add(BigInteger.valueOf(carries[group * BIN_COUNT + depth]).shiftLeft(Long.SIZE));
+    int base = group * BIN_COUNT;
+    int exponent = LOWEST_EXPONENT + BIN_BITS * (topBins[group] - BIN_COUNT + 1);
+    result.setDouble(row, Math.scalb(hasLargeBins(group) ? roundLargeBins(base) : roundBins(base, 1), exponent));
+  }
+
+  private boolean hasLargeBins(int group) {
+    for (int index = group * BIN_COUNT; index < (group + 1) * BIN_COUNT; index++) {
+      if (bins[index] > MAX_SMALL_BIN || bins[index] < -MAX_SMALL_BIN) {
+        return true;
       }
     }
-    int exponent = LOWEST_EXPONENT + BIN_BITS * (topBins[group] - BIN_COUNT + 1);
-    result.setDouble(row, Math.scalb(sum.doubleValue(), exponent));
+    return hasCarries(group);
+  }
+
+  /** Returns the integer that the bins from index {@code base} form, as the nearest double. */
+  private double roundLargeBins(int base) {
+    BigInteger sum = BigInteger.ZERO;
+    for (int index = base; index < base + BIN_COUNT; index++) {
+      sum = sum.shiftLeft(BIN_BITS).add(BigInteger.valueOf(bins[index]));
+      if (carries.length > 0) {
+        sum = sum.add(BigInteger.valueOf(carries[index]).shiftLeft(Long.SIZE));
+      }
+    }
+    return sum.doubleValue();
+  }
+
+  /** As {@link #roundLargeBins}, times {@code sign}, without allocating. */
+  private double roundBins(int base, int sign) {
+    long sum3 = sign * bins[base + 3];
+    long sum2 = sign * bins[base + 2] + (sum3 >> BIN_BITS);
+    long sum1 = sign * bins[base + 1] + (sum2 >> BIN_BITS);
+    long significand = sign * bins[base] + (sum1 >> BIN_BITS);
+    if (significand < 0) {
+      return -roundBins(base, -sign);
+    }
+    int droppedBits = 0;
+    for (int depth = 1; depth < BIN_COUNT; depth++) {
+      long digit = (depth == 1 ? sum1 : depth == 2 ? sum2 : sum3) & BIN_MASK;
+      int keptBits = Math.min(BIN_BITS, Long.numberOfLeadingZeros(significand) - 1);
+      significand = significand << keptBits | digit >>> (BIN_BITS - keptBits);
+      // The lowest of 63 bits only breaks ties, so it can stand for all the dropped ones.
+      significand |= (digit & BIN_MASK >>> keptBits) == 0 ? 0 : 1;
+      droppedBits += BIN_BITS - keptBits;
+    }
+    return Math.scalb((double) significand, droppedBits);
   }
 }

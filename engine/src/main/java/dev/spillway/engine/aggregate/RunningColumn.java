@@ -45,6 +45,11 @@ interface RunningColumn {
     return accumulator instanceof ValueSetAccumulator sets ? Optional.of(sets) : Optional.empty();
   }
 
+  /** Returns the parts of its state that grow with the window's length. */
+  default List<RecordStack> listStacks() {
+    return List.of();
+  }
+
   void grow(int capacity);
 
   long getMemoryBytes();

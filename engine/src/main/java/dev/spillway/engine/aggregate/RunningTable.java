@@ -1,5 +1,6 @@
 package dev.spillway.engine.aggregate;
 
+import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Expression;
@@ -44,6 +45,17 @@ public final class RunningTable {
   /** Returns the aggregates whose state is a set of values for each group. */
   public List<ValueSetAccumulator> listSets() {
     return columns.stream().flatMap(column -> column.findSets().stream()).toList();
+  }
+
+  /** Moves the steps that its aggregates keep to {@code store}. Each is read only once more. */
+  public void spillSteps(BlockStore store) {
+    columns.forEach(column -> column.listStacks().forEach(stack -> stack.spillPages(store)));
+  }
+
+  /** Frees what a table that is no longer used has in a store. */
+  public void releaseBlocks() {
+    listSets().forEach(ValueSetAccumulator::releaseSpilledSets);
+    columns.forEach(column -> column.listStacks().forEach(RecordStack::releasePages));
   }
 
   public int getLiveGroupCount() {

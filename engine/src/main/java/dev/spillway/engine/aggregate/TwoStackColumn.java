@@ -102,6 +102,11 @@ final class TwoStackColumn implements RunningColumn {
         result);
   }
 
+  @Override
+  public List<RecordStack> listStacks() {
+    return List.of(frontSteps, backSteps);
+  }
+
   private void flip() {
     while (!backSteps.isEmpty()) {
       WireReader step = new WireReader(backSteps.pop());

@@ -52,8 +52,10 @@ final class BlockQueue {
     blocks.forEach(block -> consumer.accept(block.read()));
   }
 
+  /** It starts at the newest block, so that it need not visit those of earlier calls. */
   void spillBlocks(BlockStore store) {
-    for (Block block : blocks) {
+    for (var newest = blocks.descendingIterator(); spilledCount < blocks.size(); ) {
+      Block block = newest.next();
       if (!block.isSpilled()) {
         block.spill(store);
         memoryBytes -= block.getLength();

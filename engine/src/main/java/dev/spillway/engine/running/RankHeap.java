@@ -32,6 +32,13 @@ final class RankHeap {
     return new RankBound.Prefix(entries[ENTRY_LENGTH * index], entries[ENTRY_LENGTH * index + 1]);
   }
 
+  /** Reads the entries that a change at {@code position} compares first, and returns their sum. */
+  long prefetchEntries(int position) {
+    int last = entries.length - 1;
+    int offset = ENTRY_LENGTH * Math.max(0, position - 1);
+    return entries[Math.min(last, offset + 2)] + entries[offset / 2] + entries[Math.min(last, 2 * offset + 2 * ENTRY_LENGTH)];
+  }
+
   /** Adds {@code group}, or changes its prefix. */
   void put(int group, long high, long low, int[] positions) {
     int index = positions[group] - 1;

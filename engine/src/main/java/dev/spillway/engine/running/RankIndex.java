@@ -25,6 +25,10 @@ final class RankIndex {
 
   private long heapBytes;
 
+  /** Keeps the compiler from removing the loads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
   RankIndex(ViewDefinition view) {
     topK = view.topK().orElseThrow();
     partitions =
@@ -54,6 +58,10 @@ final class RankIndex {
     while (heaps.size() < partitions.getSize()) {
       heaps.add(new RankHeap());
       heapBytes += heaps.getLast().getMemoryBytes();
+    }
+    for (int index = 0; index < rows.count; index++) {
+      int row = rows.rows[index];
+      prefetchSum += heaps.get(partitionByRow[row]).prefetchEntries(positions[groups[start + row]]);
     }
     long[] prefix = new long[2];
     for (int index = 0; index < rows.count; index++) {

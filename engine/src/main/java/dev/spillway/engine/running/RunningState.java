@@ -37,12 +37,6 @@ public final class RunningState implements AutoCloseable {
   /** The fractional parts of its multiples are spread evenly, also within any short sequence. */
   private static final double GOLDEN_RATIO = 1.618033988749895;
 
-  /**
-   * A shard is not evicted if its spilled sets are this many times its memory, because each step
-   * would then read all of them to free little.
-   */
-  private static final int MAX_EVICTED_SET_FACTOR = 16;
-
   private final Window window;
   private final long startMillis;
   private final ShardLayout layout;
@@ -186,12 +180,12 @@ public final class RunningState implements AutoCloseable {
    */
   public void spillState(BlockStore store) {
     long targetBytes = getMemoryBytes() * 3 / 4;
-    shards.forEach(shard -> shard.spillLog(store));
+    shards.forEach(shard -> shard.spillSteps(store));
     shrinkShards(targetBytes, shard -> shard.spillLargeSets(store));
     shrinkShards(
         targetBytes,
         shard -> {
-          if (shard.getMemoryBytes() * MAX_EVICTED_SET_FACTOR >= shard.getSpilledSetBytes()) {
+          if (shard.isWorthEvicting()) {
             shard.evict(store);
           }
         });

@@ -1,5 +1,6 @@
 package dev.spillway.engine.running;
 
+import java.util.function.Consumer;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.RunningTable;
 import dev.spillway.engine.aggregate.SortedRuns;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *       of the current one. In any other window the buffer is empty. Large sets of values in the
  *       table can be on disk.
  *   <li><em>Evicted.</em> There is no table in memory. A HOP has its complete steps in its log, and
- *       any other window has all its groups in the buffer. Each step merges them again.
+ *       any other window has all its groups in the buffer. Each step that changes any of them merges
+ *       them all again.
  * </ul>
  */
 final class Shard {
@@ -34,6 +36,17 @@ final class Shard {
   private static final int MAX_CAPACITY_FACTOR = 4;
 
   private static final int MIN_SHRUNK_CAPACITY = 256;
+
+  /** A rebuild reads the whole log, so it is worthwhile only up to this length per freed group. */
+  private static final int MAX_LOG_BYTES_PER_FREED_GROUP = 64;
+
+  /** A shard is not evicted if a step would then read this many times the memory that it frees. */
+  private static final int MAX_READ_FACTOR = 16;
+
+  /** A larger table is evicted however long its log is, because memory must be freed somewhere. */
+  private static final int MAX_PINNED_TABLE_BYTES = 256 << 10;
+
+  private static final int MAX_RESIDENT_ROW_BYTES = 16 << 10;
 
   private final double phase;
   private final boolean isSliding;
@@ -51,6 +64,9 @@ final class Shard {
   private @Nullable BlockStore evictionStore;
 
   private List<? extends Executor> helperThreads = List.of();
+
+  /** The output of an evicted shard for a step without input, until its groups change. */
+  private @Nullable BlockQueue cachedRows;
 
   /** The sizes when the shard last had a table, which estimate those of an evicted shard. */
   private long evictedGroupCount;
@@ -80,6 +96,7 @@ final class Shard {
   long getMemoryBytes() {
     return log.getMemoryBytes()
         + buffer.getMemoryBytes()
+        + (cachedRows == null ? 0 : cachedRows.getMemoryBytes())
         + (table == null ? 0 : table.getMemoryBytes());
   }
 
@@ -100,6 +117,7 @@ final class Shard {
 
   void replaceView(ViewDefinition replacement) {
     view = replacement;
+    dropCachedRows();
     if (table != null) {
       table.resetIndex(replacement);
     }
@@ -107,6 +125,7 @@ final class Shard {
 
   /** Adds input of the current step, which comes from one table. */
   void addGroups(Iterator<ByteBuffer> blocks) {
+    dropCachedRows();
     if (!isSliding && !isEvicted()) {
       blocks.forEachRemaining(block -> addToTable(block, 0));
     } else {
@@ -123,6 +142,7 @@ final class Shard {
     log.removeBefore(
         firstStep,
         (groups, expiredStep) -> {
+          dropCachedRows();
           if (table != null) {
             table.expireStep(groups, (int) (expiredStep - baseStep));
           }
@@ -151,11 +171,12 @@ final class Shard {
     if (!isSliding
         || groups == null
         || getSpilledSetBytes() > 0
+        || log.getContentBytes() > (long) MAX_LOG_BYTES_PER_FREED_GROUP * groups.getCapacity()
         || groups.getCapacity()
             < MIN_SHRUNK_CAPACITY + MAX_CAPACITY_FACTOR * (long) groups.getLiveGroupCount()) {
       return false;
     }
-    table = null;
+    dropTable();
     log.readEntries(this::addToTable);
     return true;
   }
@@ -171,8 +192,12 @@ final class Shard {
     if (isEmpty() && inputGroups.length == 0) {
       return;
     }
-    if (isEvicted()) {
-      finishEvictedStep(input, inputGroups, output);
+    if (evictionStore != null) {
+      if (inputGroups.length > 0 || GroupClassifier.dependsOnWindow(view)) {
+        finishEvictedStep(input, inputGroups, output);
+      } else {
+        getCachedRows(output.classifier(), evictionStore).readBlocks(output.consumer());
+      }
       return;
     }
     IndexedTable current = table == null ? new IndexedTable(view, phase) : table;
@@ -187,6 +212,30 @@ final class Shard {
       buffer.readBlocks(pending::merge);
       GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(pending::merge);
       current.finishStep(pending, pending.listGroups(), output);
+    }
+  }
+
+  private BlockQueue getCachedRows(GroupClassifier classifier, BlockStore store) {
+    if (cachedRows == null) {
+      BlockQueue rows = new BlockQueue();
+      cachedRows = rows;
+      Consumer<ByteBuffer> addRows =
+          bytes -> {
+            rows.add(new Block(bytes));
+            if (rows.getContentBytes() > MAX_RESIDENT_ROW_BYTES) {
+              rows.spillBlocks(store);
+            }
+          };
+      // The bound of the other shards can be lower at a later step, so these rows get their own.
+      finishEvictedStep(new GroupTable(view), new int[0], new StepOutput(classifier, view.topK().map(RankBound::new), addRows));
+    }
+    return cachedRows;
+  }
+
+  private void dropCachedRows() {
+    if (cachedRows != null) {
+      cachedRows.clear();
+      cachedRows = null;
     }
   }
 
@@ -218,9 +267,23 @@ final class Shard {
     listSets().forEach(ValueSetAccumulator::loadSpilledSets);
   }
 
-  /** Moves the log to {@code store}. It is read only once more, in order, so that costs little. */
-  void spillLog(BlockStore store) {
+  /** Moves a HOP's steps to {@code store}. They are read once, in order, so that costs little. */
+  void spillSteps(BlockStore store) {
     log.spillPages(store);
+    if (table != null) {
+      table.getTable().spillSteps(store);
+    }
+  }
+
+  /** Returns whether {@link #evict} frees enough to justify what each later step would read. */
+  boolean isWorthEvicting() {
+    if (table == null) {
+      return true;
+    }
+    long freedBytes = table.getMemoryBytes() + buffer.getMemoryBytes();
+    long maxReadBytes = MAX_READ_FACTOR * freedBytes;
+    return getSpilledSetBytes() <= maxReadBytes
+        && (log.getContentBytes() <= maxReadBytes || freedBytes > MAX_PINNED_TABLE_BYTES);
   }
 
   /** Moves everything to {@code store}. */
@@ -242,6 +305,7 @@ final class Shard {
 
   /** Makes an evicted shard resident. */
   void loadTable() {
+    dropCachedRows();
     evictionStore = null;
     evictedGroupCount = 0;
     evictedTableBytes = 0;
@@ -258,6 +322,7 @@ final class Shard {
   void clear() {
     log.clear();
     buffer.clear();
+    dropCachedRows();
     dropTable();
     evictionStore = null;
     evictedGroupCount = 0;
@@ -274,8 +339,10 @@ final class Shard {
   }
 
   private void dropTable() {
-    listSets().forEach(ValueSetAccumulator::releaseSpilledSets);
-    table = null;
+    if (table != null) {
+      table.getTable().releaseBlocks();
+      table = null;
+    }
   }
 
   private List<ValueSetAccumulator> listSets() {

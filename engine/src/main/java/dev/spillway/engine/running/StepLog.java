@@ -12,6 +12,7 @@ import java.util.function.ObjLongConsumer;
  */
 final class StepLog {
   private static final int PAGE_BYTES = 16 << 10;
+  private static final int MIN_SPILLED_BYTES = 1 << 10;
 
   /** The rest of the oldest page. It is always in memory. */
   private ByteBuffer head = ByteBuffer.allocate(0);
@@ -75,6 +76,9 @@ final class StepLog {
   }
 
   void spillPages(BlockStore store) {
+    if (tail.size() >= MIN_SPILLED_BYTES) {
+      sealTail();
+    }
     pages.spillBlocks(store);
   }
 

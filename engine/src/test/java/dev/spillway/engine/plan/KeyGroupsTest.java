@@ -3,6 +3,7 @@ package dev.spillway.engine.plan;
 import static dev.spillway.engine.plan.KeyGroups.VIRTUAL_GROUPS_PER_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -77,5 +78,20 @@ class KeyGroupsTest {
     return IntStream.range(0, groups.partitionCount() * VIRTUAL_GROUPS_PER_PARTITION)
         .map(groups::getKeyGroup)
         .toArray();
+  }
+
+  @Test
+  void rangeOfKeyGroupHasExactlyItsVirtualGroups() {
+    for (int count = 3; count < 40; count++) {
+      KeyGroups keyGroups = new KeyGroups(3, count);
+      int totalLength = 0;
+      for (int keyGroup = 0; keyGroup < count; keyGroup++) {
+        VirtualGroupRange range = keyGroups.getRange(keyGroup);
+        assertThat(keyGroups.getKeyGroup(range.first())).isEqualTo(keyGroup);
+        assertThat(keyGroups.getKeyGroup(range.end() - 1)).isEqualTo(keyGroup);
+        totalLength += range.end() - range.first();
+      }
+      assertThat(totalLength).isEqualTo(3 * KeyGroups.VIRTUAL_GROUPS_PER_PARTITION);
+    }
   }
 }
