@@ -1,6 +1,5 @@
 package dev.spillway.engine;
 
-import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.Column;
@@ -15,6 +14,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -52,14 +52,16 @@ class RunningStateTest {
     addStep(state, IntStream.range(0, 20_000));
     addStep(state, IntStream.of(7, 7, 8));
 
-    assertThat(finishStep(state, IntStream.of(8))).containsExactly("{'k0':7,'a0':3}", "{'k0':8,'a0':3}");
+    assertThat(finishStep(state, IntStream.of(8)))
+        .containsExactly("{'k0':7,'a0':3}", "{'k0':8,'a0':3}");
     assertThat(passedGroupCount).isEqualTo(2);
     assertThat(finishStep(state, IntStream.of(9))).containsExactly("{'k0':7,'a0':3}");
   }
 
   @Test
   void stepPassesOnFewCandidatesAlthoughAllCountsTie() {
-    RunningState state = createState(new ViewBuilder(List.of(ID), COUNT_ALL).setTopK(2), Window.Kind.HOP, 100);
+    RunningState state =
+        createState(new ViewBuilder(List.of(ID), COUNT_ALL).setTopK(2), Window.Kind.HOP, 100);
     addStep(state, IntStream.range(0, 20_000));
 
     assertThat(finishStep(state, IntStream.of(900)))
@@ -82,7 +84,8 @@ class RunningStateTest {
 
   @Test
   void memoryFollowsTheLiveGroups() {
-    ViewBuilder view = new ViewBuilder(List.of(NAME), Plans.createAggregate(AggregateFunction.MAX, ID));
+    ViewBuilder view =
+        new ViewBuilder(List.of(NAME), Plans.createAggregate(AggregateFunction.MAX, ID));
     RunningState state = createState(view.setTopK(1), Window.Kind.HOP, 4);
     List<Long> sizes = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
@@ -132,7 +135,8 @@ class RunningStateTest {
     addStep(state, IntStream.empty());
     readCount.set(0);
 
-    assertThat(finishStep(state, IntStream.of(8))).containsExactly("{'k0':7,'a0':2}", "{'k0':8,'a0':2}");
+    assertThat(finishStep(state, IntStream.of(8)))
+        .containsExactly("{'k0':7,'a0':2}", "{'k0':8,'a0':2}");
     assertThat(readCount).hasValueLessThan(5);
 
     state.loadSpilledState(Long.MAX_VALUE / 2);
@@ -162,31 +166,43 @@ class RunningStateTest {
         .hasMessage("the disk is full");
 
     state.loadSpilledState(Long.MAX_VALUE / 2);
-    assertThat(finishStep(state, IntStream.empty())).hasSize(20_000).allMatch(row -> row.endsWith("'a0':3}"));
+    assertThat(finishStep(state, IntStream.empty()))
+        .hasSize(20_000)
+        .allMatch(row -> row.endsWith("'a0':3}"));
   }
 
   private static ViewBuilder countAbove(long count) {
     Expression actualCount = new Expression.AggregateReference(DataType.BIGINT, 0);
     return new ViewBuilder(List.of(ID), COUNT_ALL)
-        .setHaving(Plans.createCall(DataType.BOOLEAN, ScalarFunction.GREATER_THAN, actualCount, Plans.createLiteral(count)));
+        .setHaving(
+            Plans.createCall(
+                DataType.BOOLEAN,
+                ScalarFunction.GREATER_THAN,
+                actualCount,
+                Plans.createLiteral(count)));
   }
 
   private ViewDefinition planView(ViewBuilder view, Window.Kind kind, int stepCount) {
-    plan = Plans.createPlan(view.setWindow(new Window(kind, stepCount * STEP_MILLIS, STEP_MILLIS, 0)));
+    plan =
+        Plans.createPlan(view.setWindow(new Window(kind, stepCount * STEP_MILLIS, STEP_MILLIS, 0)));
     return plan.views().getFirst();
   }
 
   private RunningState createState(ViewBuilder view, Window.Kind kind, int stepCount) {
-    RunningState state = new RunningState(planView(view, kind, stepCount), KeyGroups.SINGLE, 0, Long.MIN_VALUE);
+    RunningState state =
+        new RunningState(planView(view, kind, stepCount), KeyGroups.SINGLE, 0, Long.MIN_VALUE);
     state.advanceTo(Pipeline.WINDOW_START);
     return state;
   }
 
   private ByteBuffer createPane(IntStream keys) {
-    List<String> events = keys.mapToObj(key -> "{'id':" + key + ",'name':'name of " + key + "'}").toList();
+    List<String> events =
+        keys.mapToObj(key -> "{'id':" + key + ",'name':'name of " + key + "'}").toList();
     Combiner combiner = new Combiner(plan);
     if (!events.isEmpty()) {
-      combiner.add(new TaskExecutor(plan, Pipeline.UDFS).execute(List.of(Pipeline.createRange(0, 0, events))));
+      combiner.add(
+          new TaskExecutor(plan, Pipeline.UDFS)
+              .execute(List.of(Pipeline.createRange(0, 0, events))));
     }
     return combiner.split(1, KeyGroups.SINGLE)[0];
   }
@@ -200,13 +216,17 @@ class RunningStateTest {
   private List<String> finishStep(RunningState state, IntStream uncommittedKeys) {
     WindowMerger input = new WindowMerger(plan, 1);
     input.add(createPane(uncommittedKeys));
-    WindowMerger result = new WindowMerger(1, Optional.of(plan.views().getFirst().withFinishedAggregates()));
+    WindowMerger result =
+        new WindowMerger(1, Optional.of(plan.views().getFirst().withFinishedAggregates()));
     long endMillis = state.getEndMillis() + STEP_MILLIS;
     state.finishStep(input, endMillis, result::add);
     passedGroupCount = result.getKeyCount();
     List<String> rows = new ArrayList<>();
-    ByteBuffer batches = result.finish(state.getWindowStart(endMillis), endMillis).encodeAll().batches();
-    MemoryRecords.readableRecords(batches).records().forEach(row -> rows.add(Utils.utf8(row.value()).replace('"', '\'')));
+    ByteBuffer batches =
+        result.finish(state.getWindowStart(endMillis), endMillis).encodeAll().batches();
+    MemoryRecords.readableRecords(batches)
+        .records()
+        .forEach(row -> rows.add(Utils.utf8(row.value()).replace('"', '\'')));
     return rows;
   }
 }

@@ -25,6 +25,7 @@ class WindowSyntaxTest {
       TUMBLE($input, INTERVAL '1' DAY, INTERVAL -'9' HOUR) --> TUMBLE --> 86400000 --> 86400000 --> 54000000
       TUMBLE($input, INTERVAL '1' DAY, -INTERVAL '9' HOUR) --> TUMBLE --> 86400000 --> 86400000 --> 54000000
       TUMBLE($input, INTERVAL '1' DAY, INTERVAL '5:30' HOUR TO MINUTE) --> TUMBLE --> 86400000 --> 86400000 --> 19800000
+      TUMBLE($input, INTERVAL '1' DAY, INTERVAL '-5:30' HOUR TO MINUTE) --> TUMBLE --> 86400000 --> 86400000 --> 66600000
       hop($input, $2, INTERVAL '10' MINUTES) --> HOP --> 600000 --> 2000 --> 0
       HOP($input, $2, $6, $5) --> HOP --> 6000 --> 2000 --> 1000
       HOP($input, $2, $2) --> TUMBLE --> 2000 --> 2000 --> 0

@@ -95,11 +95,13 @@ public class SlideBenchmark {
                 Catalog.EMPTY,
                 "CREATE TABLE events (id BIGINT, name STRING, amount DECIMAL(12, 2), score DOUBLE,"
                     + " arrival AS PROCTIME()); CREATE VIEW measured AS "
-                    + query.sql.formatted(windows, 10 + 4L * windowSeconds * eventsPerStep / keyCount));
+                    + query.sql.formatted(
+                        windows, 10 + 4L * windowSeconds * eventsPerStep / keyCount));
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     view = plan.views().getFirst();
     TaskExecutor executor = new TaskExecutor(plan, UDFS);
-    panes = IntStream.range(0, paneCount).mapToObj(seed -> createPane(plan, executor, seed)).toList();
+    panes =
+        IntStream.range(0, paneCount).mapToObj(seed -> createPane(plan, executor, seed)).toList();
     state = new RunningState(view, KeyGroups.SINGLE, 0, 0);
     for (int step = 0; step < windowSeconds; step++) {
       state.addRows(getCurrentPane());
@@ -127,11 +129,14 @@ public class SlideBenchmark {
   private ByteBuffer createPane(TablePlan plan, TaskExecutor executor, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     SimpleRecord[] records =
-        Stream.generate(() -> createEvent(random)).limit(eventsPerStep).toArray(SimpleRecord[]::new);
+        Stream.generate(() -> createEvent(random))
+            .limit(eventsPerStep)
+            .toArray(SimpleRecord[]::new);
     ByteBuffer batch = MemoryRecords.withRecords(Compression.NONE, records).buffer();
     Combiner combiner = new Combiner(plan);
     combiner.add(
-        executor.execute(List.of(new BatchRange(batch, 0, 0, 0, eventsPerStep, 0, eventsPerStep, null))));
+        executor.execute(
+            List.of(new BatchRange(batch, 0, 0, 0, eventsPerStep, 0, eventsPerStep, null))));
     return combiner.split(view.id(), KeyGroups.SINGLE)[0];
   }
 
@@ -139,7 +144,15 @@ public class SlideBenchmark {
     int key = random.nextInt(keyCount);
     int amount = random.nextInt(100_000);
     String event =
-        "{\"id\":" + key + ",\"name\":\"user-" + key + "\",\"amount\":" + amount + ",\"score\":" + amount + ".1}";
+        "{\"id\":"
+            + key
+            + ",\"name\":\"user-"
+            + key
+            + "\",\"amount\":"
+            + amount
+            + ",\"score\":"
+            + amount
+            + ".1}";
     return new SimpleRecord(0, event.getBytes(UTF_8));
   }
 }

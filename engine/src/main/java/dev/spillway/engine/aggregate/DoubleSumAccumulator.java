@@ -179,7 +179,8 @@ final class DoubleSumAccumulator implements Accumulator {
     }
     int base = group * BIN_COUNT;
     int exponent = LOWEST_EXPONENT + BIN_BITS * (topBins[group] - BIN_COUNT + 1);
-    result.setDouble(row, Math.scalb(hasLargeBins(group) ? roundLargeBins(base) : roundBins(base, 1), exponent));
+    result.setDouble(
+        row, Math.scalb(hasLargeBins(group) ? roundLargeBins(base) : roundBins(base, 1), exponent));
   }
 
   private boolean hasLargeBins(int group) {

@@ -1,9 +1,9 @@
 package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.spill.BlockStore;
-import java.util.function.Supplier;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 
 /**
  * A stack of byte strings. They share pages, so that millions of short ones are few objects. After

@@ -1,10 +1,10 @@
 package dev.spillway.engine.aggregate;
 
-import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;

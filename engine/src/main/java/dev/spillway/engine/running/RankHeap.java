@@ -36,7 +36,9 @@ final class RankHeap {
   long prefetchEntries(int position) {
     int last = entries.length - 1;
     int offset = ENTRY_LENGTH * Math.max(0, position - 1);
-    return entries[Math.min(last, offset + 2)] + entries[offset / 2] + entries[Math.min(last, 2 * offset + 2 * ENTRY_LENGTH)];
+    return entries[Math.min(last, offset + 2)]
+        + entries[offset / 2]
+        + entries[Math.min(last, 2 * offset + 2 * ENTRY_LENGTH)];
   }
 
   /** Adds {@code group}, or changes its prefix. */

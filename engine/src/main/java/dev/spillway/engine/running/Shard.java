@@ -1,6 +1,5 @@
 package dev.spillway.engine.running;
 
-import java.util.function.Consumer;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.RunningTable;
 import dev.spillway.engine.aggregate.SortedRuns;
@@ -13,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *       of the current one. In any other window the buffer is empty. Large sets of values in the
  *       table can be on disk.
  *   <li><em>Evicted.</em> There is no table in memory. A HOP has its complete steps in its log, and
- *       any other window has all its groups in the buffer. Each step that changes any of them merges
- *       them all again.
+ *       any other window has all its groups in the buffer. Each step that changes any of them
+ *       merges them all again.
  * </ul>
  */
 final class Shard {
@@ -227,7 +227,10 @@ final class Shard {
             }
           };
       // The bound of the other shards can be lower at a later step, so these rows get their own.
-      finishEvictedStep(new GroupTable(view), new int[0], new StepOutput(classifier, view.topK().map(RankBound::new), addRows));
+      finishEvictedStep(
+          new GroupTable(view),
+          new int[0],
+          new StepOutput(classifier, view.topK().map(RankBound::new), addRows));
     }
     return cachedRows;
   }

@@ -29,11 +29,15 @@ class DoubleSumAccumulatorTest {
       double[] values =
           random
               .longs(random.nextInt(1, 5), -limit, limit)
-              .mapToDouble(significand -> Math.scalb((double) significand, exponent + random.nextInt(30)))
+              .mapToDouble(
+                  significand -> Math.scalb((double) significand, exponent + random.nextInt(30)))
               .toArray();
-      BigDecimal expected = Arrays.stream(values).mapToObj(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
+      BigDecimal expected =
+          Arrays.stream(values).mapToObj(BigDecimal::new).reduce(BigDecimal.ZERO, BigDecimal::add);
 
-      assertThat(loadSum(createSum(values))).as(Arrays.toString(values)).isEqualTo(expected.doubleValue());
+      assertThat(loadSum(createSum(values)))
+          .as(Arrays.toString(values))
+          .isEqualTo(expected.doubleValue());
     }
   }
 
