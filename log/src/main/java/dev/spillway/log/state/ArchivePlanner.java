@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,13 +26,25 @@ public final class ArchivePlanner {
 
   /**
    * One archive to write. It also holds the content of {@code extendedChunkId}, which it replaces.
-   */
+ *
+ * @param isLinked whether it copies no rows, so that a lost chunk does not stop the archiving
+ */
   public record Plan(
       int streamId,
       int historyId,
       ResultHistory history,
       List<PublishedWindows> entries,
-      Optional<Long> extendedChunkId) {
+      Optional<Long> extendedChunkId, boolean isLinked) {
+    /** Returns the chunks that {@link #encodeContent} needs. */
+    public List<Long> listSourceChunkIds() {
+      return Stream.concat(
+              extendedChunkId.stream(),
+              entries.stream()
+                  .filter(_ -> !isLinked)
+                  .flatMap(entry -> history.listCopiedChunkIds(entry).stream()))
+          .toList();
+    }
+
     /** {@code contentByChunkId} has the copied chunks of the entries, and the extended archive. */
     public ByteBuffer encodeContent(Map<Long, ByteBuffer> contentByChunkId) {
       Map<Long, ByteBuffer> copied = new HashMap<>(contentByChunkId);
@@ -46,7 +59,7 @@ public final class ArchivePlanner {
     public Command createCommand(ChunkDescriptor chunk) {
       var archive =
           new Command.ArchiveResults(
-              streamId, historyId, history.getKey(entries.getFirst()), entries.size(), chunk);
+              streamId, historyId, history.getKey(entries.getFirst()), entries.size(), chunk, isLinked);
       return extendedChunkId
           .<Command>map(chunkId -> new Command.ExtendArchive(chunkId, archive))
           .orElse(archive);
@@ -119,7 +132,7 @@ public final class ArchivePlanner {
                 candidate.historyId,
                 history,
                 entries,
-                findExtendedId(history)));
+                findExtendedId(history), entries.stream().flatMap(entry -> history.listCopiedChunkIds(entry).stream()).anyMatch(this::isUnreadable)));
   }
 
   private Optional<Long> findExtendedId(ResultHistory history) {
@@ -131,8 +144,12 @@ public final class ArchivePlanner {
     boolean isExtensible =
         state.getChunks().getLength(last.chunkId()) < ResultHistory.MIN_ARCHIVE_BYTES
             && last.linkedChunkIds().isEmpty()
-            && !state.getChunks().isUnavailable(last.chunkId())
+            && !isUnreadable(last.chunkId())
             && state.getTimeMillis() - last.startMillis() < maxSpanMillis;
     return isExtensible ? Optional.of(last.chunkId()) : Optional.empty();
   }
+
+  private boolean isUnreadable(long chunkId) {
+ return state.getChunks().isUnreadable(chunkId, state.getMembership());
+ }
 }

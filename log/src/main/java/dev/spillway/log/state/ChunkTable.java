@@ -104,7 +104,7 @@ public final class ChunkTable {
   }
 
   /** Returns whether a chunk is marked as unavailable, or has no responsive replica. */
-  boolean isUnreadable(long chunkId, Membership membership) {
+  public boolean isUnreadable(long chunkId, Membership membership) {
     return isUnavailable(chunkId)
         || find(chunkId).orElseThrow().replicas().stream().noneMatch(membership::isResponsive);
   }

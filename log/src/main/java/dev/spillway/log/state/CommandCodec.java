@@ -114,7 +114,7 @@ final class CommandCodec {
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
-        writer.writeByte(20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
+        writer.writeByte(archive.isLinked() ? 74 : 20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
         archive
             .chunk()
             .writeTo(
@@ -240,14 +240,14 @@ final class CommandCodec {
           new Command.ReportLoadedState(
               reader.readVarInt(), reader.readVarInt(), StateHolders.readRanges(reader));
       case 13 -> new Command.Barrier();
-      case 20 ->
+      case 20, 74 ->
           new Command.ArchiveResults(
               reader.readVarInt(),
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readVarInt(),
-              ChunkDescriptor.readFrom(reader));
-      case 71 ->
+              ChunkDescriptor.readFrom(reader), tag == 74);
+ case 71 ->
           new Command.ExtendArchive(reader.readVarLong(), (Command.ArchiveResults) read(reader));
       case 21 ->
           new Command.SetRetention(

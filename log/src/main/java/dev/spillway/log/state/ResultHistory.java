@@ -227,8 +227,8 @@ public final class ResultHistory {
     List<PublishedWindows> archived = List.copyOf(getEntries().subList(0, command.entryCount()));
     List<Long> linkedIds = new ArrayList<>();
     for (PublishedWindows entry : archived) {
-      List<Long> copiedIds = listCopiedChunkIds(entry);
-      removeFirstEntry();
+      List<Long> copiedIds = command.isLinked() ? List.of() : listCopiedChunkIds(entry);
+ removeFirstEntry();
       if (copiedIds.isEmpty()) {
         linkedIds.addAll(listChunkIds(entry));
       }

@@ -320,7 +320,7 @@ class RetentionTest {
             streamId,
             history.getKey(entries.getFirst()),
             entries.size(),
-            createChunk(1000));
+            createChunk(1000), false);
     assertThat(index.archiveEntries(command)).isTrue();
     return Optional.of(command);
   }

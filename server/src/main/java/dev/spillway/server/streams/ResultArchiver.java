@@ -1,5 +1,6 @@
 package dev.spillway.server.streams;
 
+import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ArchivePlanner;
 import dev.spillway.log.state.ArchivePlanner.Plan;
@@ -16,7 +17,6 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,7 @@ public final class ResultArchiver {
 
   private static final int MAX_CONCURRENT_READS = 16;
 
-  private record ActiveArchive(long startMillis, long byteCount) {}
+  private record ActiveArchive(long startMillis, long byteCount, List<Long> sourceChunkIds) {}
 
   private final ReplicatedLog log;
   private final Scheduler mainLoop;
@@ -78,7 +78,7 @@ public final class ResultArchiver {
     BiPredicate<Integer, ResultHistory> isEligible =
         (historyId, history) ->
             members.get(Math.floorMod(historyId, members.size())).nodeId() == log.getNodeId()
-                && !activeByHistory.containsKey(history);
+                && !isInProgress(history, state);
     long activeBytes = active.getSum();
     for (Plan plan :
         planner.planArchives(isEligible, Math.max(0, MAX_ACTIVE_COUNT - active.getCount()))) {
@@ -88,17 +88,22 @@ public final class ResultArchiver {
     }
   }
 
+  /** An archive that waits for a lost chunk is replaced by one that links that chunk. */
+  private boolean isInProgress(ResultHistory history, SequencerState state) {
+    ActiveArchive archive = activeByHistory.get(history);
+    ChunkTable chunks = state.getChunks();
+    return archive != null
+        && archive.sourceChunkIds.stream()
+            .noneMatch(id -> chunks.contains(id) && chunks.isUnreadable(id, state.getMembership()));
+  }
+
   /** Returns the size of the chunks that the archive copies. */
   private long startArchive(SequencerState state, Plan plan) {
     ResultHistory history = plan.history();
-    List<Long> chunkIds =
-        Stream.concat(
-                plan.extendedChunkId().stream(),
-                plan.entries().stream()
-                    .flatMap(entry -> history.listCopiedChunkIds(entry).stream()))
-            .toList();
+    List<Long> chunkIds = plan.listSourceChunkIds();
     long byteCount = chunkIds.stream().mapToLong(state.getChunks()::getLength).sum();
-    activeByHistory.put(history, new ActiveArchive(state.getTimeMillis(), byteCount));
+    ActiveArchive archive = new ActiveArchive(state.getTimeMillis(), byteCount, chunkIds);
+ activeByHistory.put(history, archive);
     Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
     var _ =
         readChunks(chunkIds, contentByChunkId)
@@ -106,7 +111,7 @@ public final class ResultArchiver {
                 _ -> log.commitChunk(plan.encodeContent(contentByChunkId), plan::createCommand))
             .whenComplete(
                 (isAccepted, failure) -> {
-                  activeByHistory.remove(history);
+                  activeByHistory.remove(history, archive);
                   if (failure != null) {
                     LOG.info(
                         "Archiving windows of {} will be retried: {}",
