@@ -71,7 +71,14 @@ public final class MetricsApi {
         "Stored chunks without a copy on a live node.",
         status -> status.unavailableData().map(UnavailableData::chunkCount).orElse(0));
     addGauge(
-        "waiting_views",
+        "under_replicated_chunks",
+        "Stored chunks with too few copies on live nodes.",
+        status -> status.placement().underReplicatedChunkCount());
+    addGauge(
+        "single_zone_chunks",
+        "Stored chunks whose copies on live nodes are all in one zone.",
+        status -> status.placement().singleZoneChunkCount());
+    addGauge("waiting_views",
         "Views that wait because their executors fail.",
         status ->
             (double)
