@@ -1,6 +1,5 @@
 package dev.spillway.log.state;
 
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * Decides, for one state, which windows to archive so that the index of results fits the heap. A
@@ -26,15 +26,16 @@ public final class ArchivePlanner {
 
   /**
    * One archive to write. It also holds the content of {@code extendedChunkId}, which it replaces.
- *
- * @param isLinked whether it copies no rows, so that a lost chunk does not stop the archiving
- */
+   *
+   * @param isLinked whether it copies no rows, so that a lost chunk does not stop the archiving
+   */
   public record Plan(
       int streamId,
       int historyId,
       ResultHistory history,
       List<PublishedWindows> entries,
-      Optional<Long> extendedChunkId, boolean isLinked) {
+      Optional<Long> extendedChunkId,
+      boolean isLinked) {
     /** Returns the chunks that {@link #encodeContent} needs. */
     public List<Long> listSourceChunkIds() {
       return Stream.concat(
@@ -59,7 +60,12 @@ public final class ArchivePlanner {
     public Command createCommand(ChunkDescriptor chunk) {
       var archive =
           new Command.ArchiveResults(
-              streamId, historyId, history.getKey(entries.getFirst()), entries.size(), chunk, isLinked);
+              streamId,
+              historyId,
+              history.getKey(entries.getFirst()),
+              entries.size(),
+              chunk,
+              isLinked);
       return extendedChunkId
           .<Command>map(chunkId -> new Command.ExtendArchive(chunkId, archive))
           .orElse(archive);
@@ -132,7 +138,10 @@ public final class ArchivePlanner {
                 candidate.historyId,
                 history,
                 entries,
-                findExtendedId(history), entries.stream().flatMap(entry -> history.listCopiedChunkIds(entry).stream()).anyMatch(this::isUnreadable)));
+                findExtendedId(history),
+                entries.stream()
+                    .flatMap(entry -> history.listCopiedChunkIds(entry).stream())
+                    .anyMatch(this::isUnreadable)));
   }
 
   private Optional<Long> findExtendedId(ResultHistory history) {
@@ -150,6 +159,6 @@ public final class ArchivePlanner {
   }
 
   private boolean isUnreadable(long chunkId) {
- return state.getChunks().isUnreadable(chunkId, state.getMembership());
- }
+    return state.getChunks().isUnreadable(chunkId, state.getMembership());
+  }
 }

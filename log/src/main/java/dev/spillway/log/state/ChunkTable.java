@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +49,11 @@ public final class ChunkTable {
   private final Map<ReplicaGroup, Integer> groupSizes = new LinkedHashMap<>();
   private final Map<Long, Long> unavailableMillisByChunkId = new LinkedHashMap<>();
   private final BackupHolds holds = new BackupHolds();
+  private final Deque<Long> queuedReleaseIds = new ArrayDeque<>();
   private Listener listener = Listener.NONE;
+
+  /** Only its differences matter, so no snapshot holds it. */
+  private long releaseCount;
 
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -195,7 +201,23 @@ public final class ChunkTable {
     groupSizes.computeIfPresent(ReplicaGroup.of(chunk), (_, size) -> size > 1 ? size - 1 : null);
   }
 
+  /** Has {@link #releaseQueued} release these chunks, which may be too many for one entry. */
+  void queueReleases(Stream<Long> chunkIds) {
+    chunkIds.forEach(queuedReleaseIds::add);
+  }
+
+  void releaseQueued(int maxCount) {
+    for (int count = 0; count < maxCount && !queuedReleaseIds.isEmpty(); count++) {
+      release(queuedReleaseIds.removeFirst());
+    }
+  }
+
+  long getReleaseCount() {
+    return releaseCount;
+  }
+
   void release(long chunkId) {
+    releaseCount++;
     Entry entry = entries.get(chunkId);
     if (entry == null || entry.referenceCount() == 0) {
       return;
@@ -289,6 +311,7 @@ public final class ChunkTable {
     }
     if (reader.getVersion() > 8) {
       holds.restore(reader);
+      queuedReleaseIds.addAll(reader.readList(WireReader::readVarLong));
     }
   }
 
@@ -305,5 +328,6 @@ public final class ChunkTable {
         unavailableMillisByChunkId.entrySet(),
         (mark, target) -> target.writeVarLong(mark.getKey()).writeVarLong(mark.getValue()));
     holds.writeTo(writer);
+    writer.writeList(queuedReleaseIds, (chunkId, target) -> target.writeVarLong(chunkId));
   }
 }

@@ -183,11 +183,17 @@ public sealed interface Command {
   /**
    * Replaces the first entries of a {@link ResultHistory} with {@code chunk}, their {@link
    * ArchiveContent}. Rejected unless the first of them has {@code firstEntryKey}.
- *
- * @param isLinked whether the rows of all entries stay in their own chunks, because some cannot be read
- */
+   *
+   * @param isLinked whether the rows of all entries stay in their own chunks, because some cannot
+   *     be read
+   */
   record ArchiveResults(
-      int streamId, int historyId, long firstEntryKey, int entryCount, ChunkDescriptor chunk, boolean isLinked)
+      int streamId,
+      int historyId,
+      long firstEntryKey,
+      int entryCount,
+      ChunkDescriptor chunk,
+      boolean isLinked)
       implements Command {}
 
   /**

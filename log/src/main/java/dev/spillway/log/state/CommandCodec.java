@@ -114,7 +114,10 @@ final class CommandCodec {
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
-        writer.writeByte(archive.isLinked() ? 74 : 20).writeVarInt(archive.streamId()).writeVarInt(archive.historyId());
+        writer
+            .writeByte(archive.isLinked() ? 74 : 20)
+            .writeVarInt(archive.streamId())
+            .writeVarInt(archive.historyId());
         archive
             .chunk()
             .writeTo(
@@ -246,8 +249,9 @@ final class CommandCodec {
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readVarInt(),
-              ChunkDescriptor.readFrom(reader), tag == 74);
- case 71 ->
+              ChunkDescriptor.readFrom(reader),
+              tag == 74);
+      case 71 ->
           new Command.ExtendArchive(reader.readVarLong(), (Command.ArchiveResults) read(reader));
       case 21 ->
           new Command.SetRetention(

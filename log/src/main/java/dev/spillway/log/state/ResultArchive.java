@@ -9,7 +9,8 @@ import java.util.stream.Stream;
  * Stands in the index for consecutive old windows, whose entries are in a chunk.
  *
  * @param chunkId the chunk that holds the {@link ArchiveContent}
- * @param linkedChunkIds the rows of the windows that are not copied into that chunk, because they are too large or were unreadable
+ * @param linkedChunkIds the rows of the windows that are not copied into that chunk, because they
+ *     are too large or were unreadable
  * @param startMillis the start of the first window
  * @param endMillis the latest end of a window
  * @param baseOffsets the first offset in each partition

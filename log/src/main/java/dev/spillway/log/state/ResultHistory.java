@@ -228,7 +228,7 @@ public final class ResultHistory {
     List<Long> linkedIds = new ArrayList<>();
     for (PublishedWindows entry : archived) {
       List<Long> copiedIds = command.isLinked() ? List.of() : listCopiedChunkIds(entry);
- removeFirstEntry();
+      removeFirstEntry();
       if (copiedIds.isEmpty()) {
         linkedIds.addAll(listChunkIds(entry));
       }

@@ -125,7 +125,10 @@ public final class ResultIndex {
 
   /** The view's receipts stay until they expire. */
   void dropStream(int viewId) {
-    getStream(viewId).deleteWhile(_ -> true);
+    getStream(viewId)
+        .getHistories()
+        .values()
+        .forEach(history -> chunks.queueReleases(history.streamChunkIds()));
     streams.remove(viewId);
   }
 
@@ -289,8 +292,17 @@ public final class ResultIndex {
     return history != null && history.archiveEntries(command, stream.getPartitionCount());
   }
 
-  /** Deletes windows that are too old at {@code expiryMillis}, or that exceed their budget. */
-  void expire(ClusterSettings settings, Membership membership, long expiryMillis, long nowMillis) {
+  /**
+   * Deletes windows that are too old at {@code expiryMillis}, or that exceed their budget. It stops
+   * once it has released {@code maxChunkCount} chunks, and the next entry continues.
+   */
+  void expire(
+      ClusterSettings settings,
+      Membership membership,
+      long expiryMillis,
+      long nowMillis,
+      int maxChunkCount) {
+    long endReleaseCount = chunks.getReleaseCount() + maxChunkCount;
     version3Retention.clear();
     long totalBytes =
         budget.isLimitUnknown() ? Long.MAX_VALUE : computeTotalBytes(settings, membership);
@@ -301,6 +313,9 @@ public final class ResultIndex {
       stream.expireWhile(
           nowMillis,
           history -> {
+            if (chunks.getReleaseCount() >= endReleaseCount) {
+              return false;
+            }
             long publishedMillis = history.findFirstPublishedMillis().orElseThrow();
             return timeGaps.computeAgeMillis(publishedMillis, expiryMillis)
                     > settings.retentionMillis()

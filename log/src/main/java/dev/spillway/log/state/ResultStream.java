@@ -195,7 +195,7 @@ public final class ResultStream {
   }
 
   /** Deletes from the start of each history while it meets {@code condition}. */
-  void deleteWhile(Predicate<ResultHistory> condition) {
+  private void deleteWhile(Predicate<ResultHistory> condition) {
     for (ResultHistory history : histories.values()) {
       while (!history.isEmpty() && condition.test(history)) {
         deletedEndOffset = Math.max(deletedEndOffset, history.deleteFirst());

@@ -35,6 +35,9 @@ public final class SequencerState {
   /** After an outage nothing expires for this long, so that clients can retry and catch up. */
   private static final long EXPIRY_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
+  /** A dropped view or a lowered retention can free more chunks than one entry has time for. */
+  private static final int MAX_RELEASED_CHUNKS_PER_ENTRY = 1_024;
+
   private final NodeTable nodes = new NodeTable();
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex results = new ResultIndex(chunks);
@@ -298,6 +301,7 @@ public final class SequencerState {
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
     }
+    chunks.releaseQueued(getMaxReleaseCount());
     chunks.expireHolds(timeMillis);
     waitingViews.update(nodes, timeMillis);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
@@ -305,7 +309,11 @@ public final class SequencerState {
       results.expireAsVersion3(settings, expiryMillis, timeMillis);
     } else {
       results.expire(
-          settings, getMembership(), isRetentionLowered ? timeMillis : expiryMillis, timeMillis);
+          settings,
+          getMembership(),
+          isRetentionLowered ? timeMillis : expiryMillis,
+          timeMillis,
+          getMaxReleaseCount());
     }
     deduplication.expire(
         expiryMillis, results.getTimeGaps(), id -> windows.findTable(id) != null, entryVersion);
@@ -442,6 +450,10 @@ public final class SequencerState {
     };
   }
 
+  private int getMaxReleaseCount() {
+    return entryVersion > 8 ? MAX_RELEASED_CHUNKS_PER_ENTRY : Integer.MAX_VALUE;
+  }
+
   /** Returns whether the current entry was written before an upgrade to entry version 4. */
   boolean isReplayingVersion3() {
     return entryVersion == 3;
@@ -535,6 +547,7 @@ public final class SequencerState {
     Catalog previous = catalog;
     catalog = next;
     windows.applyCatalog(catalog, settings, timeMillis, entryVersion, listener);
+    chunks.releaseQueued(getMaxReleaseCount());
     if (entryVersion >= 5) {
       InputPlans.recordChanges(this, previous);
     }

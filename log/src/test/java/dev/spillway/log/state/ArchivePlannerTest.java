@@ -75,18 +75,22 @@ class ArchivePlannerTest {
 
   @Test
   void lostChunkIsLinkedSoThatArchivingContinues() {
-    SequencerFixture single = new SequencerFixture(SequencerFixture.createView(FIRST_VIEW_ID, 1000));
+    SequencerFixture single =
+        new SequencerFixture(SequencerFixture.createView(FIRST_VIEW_ID, 1000));
     long lostChunkId = single.publishWindow(FIRST_VIEW_ID, 1);
     single.applyAsLeader(new Command.MarkUnavailable(List.of(lostChunkId)));
     single.advanceTo(single.timeMillis + 2000);
 
     ArchivePlanner.Plan plan =
-        new ArchivePlanner(single.state, 1).planArchives((id, _) -> id == FIRST_VIEW_ID, 1).getFirst();
+        new ArchivePlanner(single.state, 1)
+            .planArchives((id, _) -> id == FIRST_VIEW_ID, 1)
+            .getFirst();
     var archive = new ChunkDescriptor(single.allocateId(ProposalKind.RESULT), 1, 0, List.of(0), 1);
     single.applyAsLeader(plan.createCommand(archive));
 
     assertThat(plan.listSourceChunkIds()).isEmpty();
-    assertThat(plan.history().getArchives().getFirst().linkedChunkIds()).containsExactly(lostChunkId);
+    assertThat(plan.history().getArchives().getFirst().linkedChunkIds())
+        .containsExactly(lostChunkId);
     assertThat(single.state.getChunks().contains(lostChunkId)).isTrue();
   }
 

@@ -320,7 +320,8 @@ class RetentionTest {
             streamId,
             history.getKey(entries.getFirst()),
             entries.size(),
-            createChunk(1000), false);
+            createChunk(1000),
+            false);
     assertThat(index.archiveEntries(command)).isTrue();
     return Optional.of(command);
   }
@@ -330,7 +331,7 @@ class RetentionTest {
   }
 
   private void expireAt(long timeMillis) {
-    index.expire(settings, Membership.EMPTY, timeMillis, timeMillis);
+    index.expire(settings, Membership.EMPTY, timeMillis, timeMillis, Integer.MAX_VALUE);
   }
 
   private ResultIndex restoreIndex() {

@@ -1,9 +1,9 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ArchivePlanner;
 import dev.spillway.log.state.ArchivePlanner.Plan;
+import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.ResultHistory;
 import dev.spillway.log.state.SequencerState;
@@ -103,7 +103,7 @@ public final class ResultArchiver {
     List<Long> chunkIds = plan.listSourceChunkIds();
     long byteCount = chunkIds.stream().mapToLong(state.getChunks()::getLength).sum();
     ActiveArchive archive = new ActiveArchive(state.getTimeMillis(), byteCount, chunkIds);
- activeByHistory.put(history, archive);
+    activeByHistory.put(history, archive);
     Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
     var _ =
         readChunks(chunkIds, contentByChunkId)

@@ -78,7 +78,8 @@ public final class MetricsApi {
         "single_zone_chunks",
         "Stored chunks whose copies on live nodes are all in one zone.",
         status -> status.placement().singleZoneChunkCount());
-    addGauge("waiting_views",
+    addGauge(
+        "waiting_views",
         "Views that wait because their executors fail.",
         status ->
             (double)
