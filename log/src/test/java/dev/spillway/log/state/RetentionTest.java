@@ -97,6 +97,7 @@ class RetentionTest {
         .isEqualTo(getStream(5).getHistories().get(5));
 
     index.dropStream(5);
+    chunks.releaseQueued(Integer.MAX_VALUE);
     assertThat(chunks.stream()).isEmpty();
   }
 
