@@ -3,7 +3,7 @@
 import argparse
 import re
 
-from .systems import HOME, SQL_FILES
+from .systems import HOME, SINGLE_VIEW_WORKLOADS, SQL_FILES
 
 KEY_EXPRESSIONS = {
     "by_session": {"session_id": "session_id"},
@@ -33,6 +33,8 @@ def create_script(workload, load_arguments):
     """Returns the statements of a workload, adapted to --extra-views, --shape and --tables."""
     options = parse_schema_options(load_arguments)
     script = "".join((HOME / "examples/curio" / name).read_text() for name in SQL_FILES[workload])
+    if workload in SINGLE_VIEW_WORKLOADS:
+        script = re.sub(rf"CREATE VIEW (?!{workload} )[^;]*GROUP BY[^;]*;\n", "", script)
     script += "".join(map(_create_extra_view, options.extra_views))
     if options.shape == "nested":
         script = re.sub(r"(?<=CREATE TABLE events \()(.*?),(?=\s+arrival_time)", _nest_columns, script, flags=re.DOTALL)

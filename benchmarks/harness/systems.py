@@ -20,7 +20,14 @@ UDF_JAR = Path(os.environ.get("SPILLWAY_LIB", HOME / "cli/target/lib")) / "examp
 PEER_DIRECTORY = HOME / "benchmarks/flink-peer"
 START_TIMEOUT_SECONDS = 180
 MAX_LOAD_HEAP_MIB = 24 << 10
-SQL_FILES = {"counts": ["curio.sql"], "fraud": ["curio.sql", "fraud.sql"]}
+SINGLE_VIEW_WORKLOADS = ("bestsellers", "seller_totals")
+SQL_FILES = {
+    "counts": ["curio.sql"],
+    "fraud": ["curio.sql", "fraud.sql"],
+    "sellers": ["curio.sql", "sellers.sql"],
+    "all": ["curio.sql", "fraud.sql", "sellers.sql"],
+    **dict.fromkeys(SINGLE_VIEW_WORKLOADS, ["curio.sql", "sellers.sql"]),
+}
 
 # Simulates the time that a function platform takes to start a worker.
 START_DELAY_MILLIS = {"launcher.min-start-delay-ms": 100, "launcher.max-start-delay-ms": 300}
@@ -210,6 +217,7 @@ class FlinkCluster:
         variables = {
             "RUN_DIRECTORY": self.directory,
             "WORKLOAD": self.workload,
+            "JOB": "sql" if self.workload in SINGLE_VIEW_WORKLOADS else "datastream",
             "PORT_BASE": self.port_base,
             "KAFKA_CORES": format_cpu_list(self.cpus),
             "FLINK_CORES": format_cpu_list(self.cpus),

@@ -5,8 +5,12 @@ import java.util.Properties;
 import org.apache.flink.connector.base.DeliveryGuarantee;
 
 /** The settings that both jobs use. */
-record JobSettings(String bootstrapServers, DeliveryGuarantee guarantee, boolean hasFraudView) {
+record JobSettings(String bootstrapServers, DeliveryGuarantee guarantee, String workload) {
     static final int SUSPICIOUS_SCORE = 700;
+
+    boolean hasFraudView() {
+        return workload.equals("fraud");
+    }
 
     Properties getConsumerProperties() {
         return toProperties(Map.of(

@@ -7,7 +7,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
 /**
  * Submits a job. Arguments: configuration directory, sql|datastream, bootstrap servers, exactly-once|at-least-once,
- * counts|fraud.
+ * counts|fraud|bestsellers|seller_totals. The last two exist only as SQL.
  */
 public final class JobSubmitter {
     private JobSubmitter() {}
@@ -17,7 +17,7 @@ public final class JobSubmitter {
                 new StreamExecutionEnvironment(GlobalConfiguration.loadConfiguration(arguments[0]));
         JobSettings settings = new JobSettings(
                 arguments[2], DeliveryGuarantee.valueOf(arguments[3].toUpperCase(Locale.ROOT).replace('-', '_')),
-                arguments[4].equals("fraud"));
+                arguments[4]);
         switch (arguments[1]) {
             case "sql" -> SqlJob.defineJob(environment, settings);
             case "datastream" -> DataStreamJob.defineJob(environment, settings);

@@ -26,6 +26,11 @@ public final class SqlJob {
                 .set("table.optimizer.agg-phase-strategy", "TWO_PHASE")
                 .set("table.optimizer.reuse-optimize-block-with-digest-enabled", "true");
 
+        String furtherColumns = switch (settings.workload()) {
+            case "fraud" -> "viewer_id BIGINT, ip STRING, user_agent STRING, dwell_ms INT,";
+            case "seller_totals" -> "viewer_id BIGINT,";
+            default -> "";
+        };
         // Only the referenced fields are declared, so the JSON parser skips the others.
         tables.executeSql("""
                 CREATE TABLE events (
@@ -34,9 +39,22 @@ public final class SqlJob {
                   WATERMARK FOR append_time AS append_time - INTERVAL '0.001' SECOND
                 ) WITH ('connector' = 'kafka', 'topic' = 'events', 'format' = 'json',
                   'scan.startup.mode' = 'earliest-offset', %s)
-                """.formatted(
-                        settings.hasFraudView() ? "viewer_id BIGINT, ip STRING, user_agent STRING, dwell_ms INT," : "",
-                        formatProperties(settings.getConsumerProperties())));
+                """.formatted(furtherColumns, formatProperties(settings.getConsumerProperties())));
+
+        StreamStatementSet statements = tables.createStatementSet();
+        switch (settings.workload()) {
+            case "bestsellers" -> addBestsellers(tables, statements, settings);
+            case "seller_totals" -> addSellerTotals(tables, statements, settings);
+            default -> addCountViews(tables, statements, settings);
+        }
+        if (settings.hasFraudView()) {
+            addFraudView(tables, statements, settings);
+        }
+        System.out.println(statements.explain());
+        statements.attachAsDataStream();
+    }
+
+    private static void addCountViews(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
         createSink(tables, settings, "product_stats", "product_id INT, clicks BIGINT, purchases BIGINT, revenue DECIMAL(38, 2)");
         createSink(tables, settings, "top_products", "product_id INT, event_count BIGINT, row_num BIGINT");
         createSink(tables, settings, "top_sellers", "seller_id INT, revenue DECIMAL(38, 2), row_num BIGINT");
@@ -57,17 +75,32 @@ public final class SqlJob {
                 WHERE event_type = 'purchase'
                 GROUP BY window_start, window_end, seller_id""");
 
-        StreamStatementSet statements = tables.createStatementSet();
         statements.addInsertSql("""
                 INSERT INTO product_stats
                 SELECT window_start, window_end, product_id, clicks, purchases, revenue FROM product_totals""");
-        statements.addInsertSql(formatTopTen("top_products", "product_totals", "product_id", "event_count"));
-        statements.addInsertSql(formatTopTen("top_sellers", "seller_totals", "seller_id", "revenue"));
-        if (settings.hasFraudView()) {
-            addFraudView(tables, statements, settings);
-        }
-        System.out.println(statements.explain());
-        statements.attachAsDataStream();
+        statements.addInsertSql(formatTopK("top_products", "product_totals", "product_id", "event_count", 10));
+        statements.addInsertSql(formatTopK("top_sellers", "seller_totals", "seller_id", "revenue", 10));
+    }
+
+    private static void addBestsellers(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
+        createSink(tables, settings, "bestsellers", "product_id INT, event_count BIGINT, row_num BIGINT");
+        tables.executeSql("""
+                CREATE TEMPORARY VIEW product_totals AS
+                SELECT window_start, window_end, product_id, COUNT(*) AS event_count
+                FROM TABLE(HOP(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
+                GROUP BY window_start, window_end, product_id""");
+        statements.addInsertSql(formatTopK("bestsellers", "product_totals", "product_id", "event_count", 100));
+    }
+
+    private static void addSellerTotals(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
+        createSink(tables, settings, "seller_totals",
+                "seller_id INT, order_count BIGINT, revenue DECIMAL(38, 2), buyer_count BIGINT");
+        statements.addInsertSql("""
+                INSERT INTO seller_totals
+                SELECT window_start, window_end, seller_id, COUNT(*), SUM(amount), COUNT(DISTINCT viewer_id)
+                FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND, INTERVAL '1' DAY))
+                WHERE event_type = 'purchase'
+                GROUP BY window_start, window_end, seller_id""");
     }
 
     private static void addFraudView(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
@@ -82,14 +115,14 @@ public final class SqlJob {
                 GROUP BY window_start, window_end, product_id""".formatted(JobSettings.SUSPICIOUS_SCORE));
     }
 
-    private static String formatTopTen(String sink, String view, String key, String score) {
+    private static String formatTopK(String sink, String view, String key, String score, int count) {
         return """
                 INSERT INTO %1$s
                 SELECT window_start, window_end, %3$s, %4$s, row_num FROM (
                   SELECT window_start, window_end, %3$s, %4$s,
                     ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY %4$s DESC, %3$s ASC) AS row_num
                   FROM %2$s)
-                WHERE row_num <= 10""".formatted(sink, view, key, score);
+                WHERE row_num <= %5$d""".formatted(sink, view, key, score, count);
     }
 
     private static void createSink(StreamTableEnvironment tables, JobSettings settings, String topic, String columns) {

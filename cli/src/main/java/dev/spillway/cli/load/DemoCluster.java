@@ -44,6 +44,7 @@ final class DemoCluster implements AutoCloseable {
             "--set=launcher.max-start-delay-ms=" + MAX_START_DELAY_MILLIS,
             "--sql=" + installation.getExampleFile("curio.sql"),
             "--sql=" + installation.getExampleFile("fraud.sql"),
+            "--sql=" + installation.getExampleFile("sellers.sql"),
             "--udf-jar=" + installation.getExampleUdfJar());
     process = installation.createProcess(arguments).redirectErrorStream(true).start();
     target =

@@ -72,7 +72,7 @@ public final class DemoCommand implements Callable<Integer> {
     output.printf(
         Locale.ROOT,
         "Starting %d nodes with examples/curio. The input will jump from %,.0f to %,.0f events/s,%n"
-            + "and each event is scored by a fraud model.%n"
+            + "and each event is scored by a fraud model. The views have windows from a second to a day.%n"
             + "Each worker starts after an injected %d to %d ms, as on a function platform.%n",
         NODE_COUNT,
         spec.rates().baseRate(),
@@ -100,7 +100,7 @@ public final class DemoCommand implements Callable<Integer> {
       RateProfile rates =
           new RateProfile((double) rate / BURST_FACTOR, rate, 8, 4, 2, holdSeconds, 12, 1);
       int producerCount = Math.max(NODE_COUNT, rate / EVENTS_PER_SECOND_PER_PRODUCER);
-      return LoadSpec.of(Workload.FRAUD, ThreadLocalRandom.current().nextLong(1_000_000_000), rates)
+      return LoadSpec.of(Workload.ALL, ThreadLocalRandom.current().nextLong(1_000_000_000), rates)
           .withProducers(ProducerSettings.of(producerCount, ProducerSettings.Protocol.KAFKA));
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);

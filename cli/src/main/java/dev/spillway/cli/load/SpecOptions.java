@@ -19,7 +19,9 @@ final class SpecOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "counts (curio.sql; the default) or fraud (curio.sql and fraud.sql).")
+      description =
+          "counts (curio.sql; the default), fraud (with fraud.sql), sellers (with sellers.sql),"
+              + " all, or one view of sellers.sql: bestsellers or seller_totals.")
   private Workload workload = Workload.COUNTS;
 
   @Option(

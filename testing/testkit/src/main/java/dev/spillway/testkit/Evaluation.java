@@ -13,6 +13,8 @@ import dev.spillway.testkit.generator.WindowTiming;
 import dev.spillway.testkit.report.ClockOffsets;
 import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
+import dev.spillway.testkit.workload.Event;
+import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -57,7 +59,8 @@ final class Evaluation {
   }
 
   /** Checks every window from the first to the last acknowledgement, the empty ones included. */
-  void checkWindows(OraclePool oracle) throws IOException, InterruptedException {
+  void checkWindows(OraclePool oracle, EventGenerator generator)
+      throws IOException, InterruptedException {
     List<Long> windowStarts =
         acksByWindow.isEmpty()
             ? List.of()
@@ -71,12 +74,19 @@ final class Evaluation {
     for (Shard shard : shards) {
       rangesByShard.add(shard.listRanges(windowStarts));
     }
-    IntStream.range(0, windowStarts.size())
-        .mapToObj(
-            index -> rangesByShard.stream().flatMap(ranges -> ranges.get(index).stream()).toList())
-        .forEachOrdered(oracle::addWindow);
-    for (long windowStart : windowStarts) {
-      recordWindow(checker.checkWindow(windowStart, oracle.takeNextTotals()));
+    List<List<EventRange>> rangesByWindow =
+        IntStream.range(0, windowStarts.size())
+            .mapToObj(
+                index ->
+                    rangesByShard.stream().flatMap(ranges -> ranges.get(index).stream()).toList())
+            .toList();
+    rangesByWindow.forEach(oracle::addWindow);
+    for (int index = 0; index < windowStarts.size(); index++) {
+      List<Event> events =
+          generator.getSpec().workload().hasOverlappingWindows()
+              ? listValidEvents(rangesByWindow.get(index), generator)
+              : List.of();
+      recordWindow(checker.checkWindow(windowStarts.get(index), oracle.takeNextTotals(), events));
     }
     if (!windowStarts.isEmpty()) {
       long startMillis = (clock.startEpochMicros() + offsets.computeTypicalMicros()) / 1000;
@@ -84,6 +94,13 @@ final class Evaluation {
           Math.min(View.getWindowStart(startMillis), windowStarts.getFirst()),
           windowStarts.getLast());
     }
+  }
+
+  private static List<Event> listValidEvents(List<EventRange> ranges, EventGenerator generator) {
+    return ranges.parallelStream()
+        .<Event>mapMulti((range, action) -> range.generateEvents(generator, action))
+        .filter(event -> !event.isBad())
+        .toList();
   }
 
   private void recordWindow(CheckedWindow window) {

@@ -27,6 +27,7 @@ import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.PhaseFigures;
 import dev.spillway.testkit.report.NodeTimeline;
 import dev.spillway.testkit.report.WindowTimelines;
+import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.Schedule;
 import java.io.Closeable;
@@ -235,7 +236,7 @@ public final class LoadRun implements Closeable {
       if (options.remoteGenerators() != null) {
         oracle.acceptWorkers(options.remoteGenerators().listener());
       }
-      evaluation.checkWindows(oracle);
+      evaluation.checkWindows(oracle, new EventGenerator(spec));
     }
     return createReport(sent, evaluation, isLate ? monitor.readCounterIncreases() : counters);
   }

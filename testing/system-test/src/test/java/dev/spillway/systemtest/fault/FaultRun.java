@@ -87,6 +87,7 @@ final class FaultRun implements AutoCloseable {
    */
   void startBurst() throws Exception {
     addSqlFile(CommandProcess.INSTALLATION.getExampleFile("fraud.sql"));
+    addSqlFile(CommandProcess.INSTALLATION.getExampleFile("sellers.sql"));
     cluster.setSetting("sql.udf-jars", CommandProcess.INSTALLATION.getExampleUdfJar());
     cluster.setSetting("node.cores", 0.01);
     cluster.setSetting("router.max-workers", cluster.getNodeCount());
@@ -95,7 +96,7 @@ final class FaultRun implements AutoCloseable {
     cluster.setSetting("launcher.max-start-delay-ms", 300);
     cluster.startLauncher();
     startSeeds();
-    startLoad(createSpec(Workload.FRAUD, 1_000 * cluster.getNodeCount()));
+    startLoad(createSpec(Workload.ALL, 1_000 * cluster.getNodeCount()));
     awaitResults("the start");
     awaitWorkers();
   }

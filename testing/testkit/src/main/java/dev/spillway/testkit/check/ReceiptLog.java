@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.workload.View;
+import dev.spillway.testkit.workload.Windows;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ final class ReceiptLog extends TopicLog {
   record Receipt(
       long acknowledgedCount, long processedCount, long deadLetterCount, long rowCount) {}
 
-  private record ViewReceipts(long windowMillis, NavigableMap<Long, Receipt> byWindow) {}
+  private record ViewReceipts(Windows windows, NavigableMap<Long, Receipt> byStepStart) {}
 
   private final Map<String, ViewReceipts> receiptsByView = new HashMap<>();
   private final String nameSuffix;
@@ -30,7 +31,7 @@ final class ReceiptLog extends TopicLog {
     views.forEach(
         view ->
             receiptsByView.put(
-                view.topic() + nameSuffix, new ViewReceipts(view.windowMillis(), new TreeMap<>())));
+                view.topic() + nameSuffix, new ViewReceipts(view.windows(), new TreeMap<>())));
   }
 
   /** Views advance independently, so order is checked per view and not per partition. */
@@ -43,19 +44,22 @@ final class ReceiptLog extends TopicLog {
   private long storeRow(JsonNode row) {
     ViewReceipts view = receiptsByView.get(row.required("view").asText());
     if (view != null) {
-      NavigableMap<Long, Receipt> receipts = view.byWindow();
-      long windowMillis = view.windowMillis();
+      NavigableMap<Long, Receipt> receipts = view.byStepStart();
+      long stepMillis = view.windows().stepMillis();
       long windowStart = Instant.parse(row.required("window_start").asText()).toEpochMilli();
       long windowEnd = Instant.parse(row.required("window_end").asText()).toEpochMilli();
-      long expectedStart = receipts.isEmpty() ? windowStart : receipts.lastKey() + windowMillis;
-      if (windowStart != expectedStart || windowEnd != expectedStart + windowMillis) {
+      long expectedEnd = receipts.isEmpty() ? windowEnd : receipts.lastKey() + 2 * stepMillis;
+      if (windowEnd != expectedEnd || !view.windows().hasWindow(windowStart, windowEnd)) {
         violations.add(
             Kind.RECEIPT,
-            "expected the window that starts at %s, got %s"
-                .formatted(Instant.ofEpochMilli(expectedStart), row));
+            "expected the window from %s to %s, got %s"
+                .formatted(
+                    Instant.ofEpochMilli(view.windows().computeStart(expectedEnd)),
+                    Instant.ofEpochMilli(expectedEnd),
+                    row));
       }
       receipts.put(
-          windowStart,
+          windowEnd - stepMillis,
           new Receipt(
               row.required("acknowledged_count").asLong(-1),
               row.required("processed_count").asLong(-1),
@@ -65,18 +69,18 @@ final class ReceiptLog extends TopicLog {
     return UNORDERED;
   }
 
-  synchronized @Nullable Receipt findReceipt(View view, long windowStart) {
+  synchronized @Nullable Receipt findReceipt(View view, long stepStart) {
     ViewReceipts receipts = receiptsByView.get(view.topic() + nameSuffix);
-    return receipts == null ? null : receipts.byWindow().get(windowStart);
+    return receipts == null ? null : receipts.byStepStart().get(stepStart);
   }
 
-  void compareWindow(View view, long windowStart, Receipt expected) {
-    Receipt actual = findReceipt(view, windowStart);
+  void compareWindow(View view, long stepStart, Receipt expected) {
+    Receipt actual = findReceipt(view, stepStart);
     if (!expected.equals(actual)) {
       violations.add(
           Kind.RECEIPT,
           "%s of %s is %s, expected %s"
-              .formatted(describeWindow(windowStart), view.topic(), actual, expected));
+              .formatted(describeWindow(stepStart), view.topic(), actual, expected));
     }
   }
 }

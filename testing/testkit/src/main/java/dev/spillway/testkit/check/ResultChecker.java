@@ -1,16 +1,23 @@
 package dev.spillway.testkit.check;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.spillway.testkit.check.ReceiptLog.Receipt;
 import dev.spillway.testkit.context.Target;
+import dev.spillway.testkit.oracle.OverlappingWindowOracle;
 import dev.spillway.testkit.oracle.Row;
 import dev.spillway.testkit.oracle.WindowTotals;
+import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ExtraView;
 import dev.spillway.testkit.workload.View;
+import dev.spillway.testkit.workload.Windows;
 import dev.spillway.testkit.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
@@ -41,7 +48,9 @@ public final class ResultChecker {
   /** When the first and the last row of one view's window were received. */
   public record Delivery(long firstRowMicros, long lastRowMicros) {}
 
-  private record ExpectedWindow(ViewLog log, long windowStart, List<Row> rows, Receipt receipt) {}
+  private record ExpectedWindow(ViewLog log, long stepStart, List<Row> rows, Receipt receipt) {}
+
+  private record EventCounts(long processedCount, long badCount) {}
 
   private final boolean isPeer;
   private final long stallTimeoutNanos;
@@ -50,7 +59,12 @@ public final class ResultChecker {
   private final ReceiptLog receipts;
   private final DeadLetterLog deadLetters;
 
-  /** The totals so far of the current window of each view whose windows exceed a second. */
+  private final Map<View, OverlappingWindowOracle> overlappingOracles;
+  private final NavigableMap<Long, EventCounts> countsBySecondStart = new TreeMap<>();
+
+  /**
+   * The totals so far of the current window of each tumbling view whose windows exceed a second.
+   */
   private final Map<ViewLog, WindowTotals> openWindows = new ConcurrentHashMap<>();
 
   /** Once a wait has timed out the run has failed, and later windows are not awaited. */
@@ -74,6 +88,10 @@ public final class ResultChecker {
         Stream.concat(workload.getViews().stream(), extraViews.stream().map(ExtraView::view))
             .toList();
     views = allViews.stream().map(view -> new ViewLog(view, target, violations)).toList();
+    overlappingOracles =
+        allViews.stream()
+            .filter(view -> view.windows().areOverlapping())
+            .collect(toMap(view -> view, OverlappingWindowOracle::create));
     receipts = new ReceiptLog(allViews, target.nameSuffix(), violations);
     deadLetters = new DeadLetterLog(target.getTableName(), violations);
   }
@@ -94,7 +112,7 @@ public final class ResultChecker {
         .mapToLong(
             log ->
                 log.getLastRowMicros(
-                    windowStart + View.WINDOW_MILLIS - log.getView().windowMillis()))
+                    windowStart + View.WINDOW_MILLIS - log.getView().windows().stepMillis()))
         .filter(micros -> micros != Long.MIN_VALUE)
         .max();
   }
@@ -104,11 +122,11 @@ public final class ResultChecker {
     return new WindowTotals(extraViews);
   }
 
-  /** Returns the latest end of any view's window that contains the time. */
+  /** Returns the latest end of any view's first window that contains the time. */
   public long computeLatestWindowEnd(long epochMillis) {
     return views.stream()
-        .mapToLong(log -> log.getView().windowMillis())
-        .map(windowMillis -> (epochMillis / windowMillis + 1) * windowMillis)
+        .mapToLong(log -> log.getView().windows().stepMillis())
+        .map(stepMillis -> (epochMillis / stepMillis + 1) * stepMillis)
         .max()
         .orElseThrow();
   }
@@ -117,18 +135,23 @@ public final class ResultChecker {
    * Waits for the rows of all windows that end with the second from {@code windowStart}, and
    * compares them. It must be called for consecutive seconds.
    *
-   * @param totals the events of this second
+   * @param totals the totals of this second's events
+   * @param events this second's valid events, which only views with overlapping windows need
    */
-  public CheckedWindow checkWindow(long windowStart, WindowTotals totals)
+  public CheckedWindow checkWindow(long windowStart, WindowTotals totals, List<Event> events)
       throws InterruptedException {
+    countsBySecondStart.put(
+        windowStart,
+        new EventCounts(totals.countProcessedEvents(), totals.getBadEventIndexes().size()));
+    long secondEnd = windowStart + View.WINDOW_MILLIS;
     List<ExpectedWindow> expectedWindows =
         views.parallelStream()
-            .flatMap(log -> addSecond(log, windowStart + View.WINDOW_MILLIS, totals).stream())
+            .flatMap(log -> addSecond(log, secondEnd, totals, events).stream())
             .toList();
     Map<String, Delivery> deliveries = new TreeMap<>();
     for (ExpectedWindow expected : expectedWindows) {
       ViewLog log = expected.log();
-      long start = expected.windowStart();
+      long start = expected.stepStart();
       awaitRows(log, start, expected.rows().size());
       if (log.countRows(start) > 0) {
         deliveries.put(
@@ -143,10 +166,9 @@ public final class ResultChecker {
             findLastRowMicros(windowStart),
             deliveries);
     for (ExpectedWindow expected : expectedWindows) {
-      expected.log().compareWindow(expected.windowStart(), expected.rows());
+      expected.log().compareWindow(expected.stepStart(), expected.rows());
       if (!isPeer) {
-        receipts.compareWindow(
-            expected.log().getView(), expected.windowStart(), expected.receipt());
+        receipts.compareWindow(expected.log().getView(), expected.stepStart(), expected.receipt());
       }
     }
     if (!isPeer) {
@@ -160,13 +182,15 @@ public final class ResultChecker {
 
   /**
    * Reports the rows that arrived after their window was compared, or that belong to no window of
-   * the run. Windows before {@code firstStart} hold earlier input, and a peer's windows after
-   * {@code lastStart} hold the trailer.
+   * the run. Windows before {@code firstStart} hold earlier input. After {@code lastStart}, a
+   * peer's windows hold the trailer, and overlapping ones still hold the run's events.
    */
   public void checkRemainingRows(long firstStart, long lastStart) {
     for (ViewLog log : views) {
-      long viewFirstStart = firstStart - firstStart % log.getView().windowMillis();
-      for (long start : log.getWindowStarts(viewFirstStart, isPeer ? lastStart : Long.MAX_VALUE)) {
+      Windows windows = log.getView().windows();
+      long viewFirstStart = firstStart - firstStart % windows.stepMillis();
+      long viewLastStart = isPeer || windows.areOverlapping() ? lastStart : Long.MAX_VALUE;
+      for (long start : log.listStepStarts(viewFirstStart, viewLastStart)) {
         log.compareWindow(start, List.of());
       }
     }
@@ -175,38 +199,49 @@ public final class ResultChecker {
     }
   }
 
-  /** Adds a second's totals to the view's current window, and returns the window if it ends. */
-  private Optional<ExpectedWindow> addSecond(ViewLog log, long secondEnd, WindowTotals second) {
+  /** Adds a second to the view's oracle, and returns the window that ends with it, if any. */
+  private Optional<ExpectedWindow> addSecond(
+      ViewLog log, long secondEnd, WindowTotals second, List<Event> events) {
     View view = log.getView();
+    OverlappingWindowOracle oracle = overlappingOracles.get(view);
+    if (oracle != null) {
+      return Optional.of(createExpectedWindow(log, secondEnd, oracle.addSecond(secondEnd, events)));
+    }
     WindowTotals totals = second;
-    if (view.windowMillis() > View.WINDOW_MILLIS) {
+    if (view.windows().stepMillis() > View.WINDOW_MILLIS) {
       totals = openWindows.computeIfAbsent(log, _ -> createTotals());
       totals.addAll(second);
     }
-    if (!view.isWindowBound(secondEnd)) {
+    if (secondEnd % view.windows().stepMillis() != 0) {
       return Optional.empty();
     }
     openWindows.remove(log);
-    List<Row> rows = totals.computeRows(view);
-    long processedCount = totals.countProcessedEvents();
-    long badCount = totals.getBadEventIndexes().size();
-    Receipt receipt = new Receipt(processedCount + badCount, processedCount, badCount, rows.size());
-    return Optional.of(new ExpectedWindow(log, secondEnd - view.windowMillis(), rows, receipt));
+    return Optional.of(createExpectedWindow(log, secondEnd, totals.computeRows(view)));
   }
 
-  private void awaitRows(ViewLog log, long windowStart, long expectedCount)
+  private ExpectedWindow createExpectedWindow(ViewLog log, long windowEnd, List<Row> rows) {
+    Windows windows = log.getView().windows();
+    Collection<EventCounts> counts =
+        countsBySecondStart.tailMap(windows.computeStart(windowEnd)).values();
+    long processedCount = counts.stream().mapToLong(EventCounts::processedCount).sum();
+    long badCount = counts.stream().mapToLong(EventCounts::badCount).sum();
+    Receipt receipt = new Receipt(processedCount + badCount, processedCount, badCount, rows.size());
+    return new ExpectedWindow(log, windowEnd - windows.stepMillis(), rows, receipt);
+  }
+
+  private void awaitRows(ViewLog log, long stepStart, long expectedCount)
       throws InterruptedException {
     View view = log.getView();
     waitUntil(
         () -> {
           if (isPeer) {
-            return log.countRows(windowStart) >= expectedCount;
+            return log.countRows(stepStart) >= expectedCount;
           }
-          Receipt receipt = receipts.findReceipt(view, windowStart);
+          Receipt receipt = receipts.findReceipt(view, stepStart);
           return receipt != null
-              && log.countRows(windowStart) >= Math.min(expectedCount, receipt.rowCount());
+              && log.countRows(stepStart) >= Math.min(expectedCount, receipt.rowCount());
         },
-        () -> log.countRows(windowStart));
+        () -> log.countRows(stepStart));
   }
 
   private void waitUntil(BooleanSupplier isComplete, LongSupplier progress)

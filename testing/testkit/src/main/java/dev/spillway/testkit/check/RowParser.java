@@ -16,7 +16,7 @@ import java.util.List;
 final class RowParser {
   private static final JsonFactory JSON = new JsonFactory();
 
-  record WindowedRow(long windowStart, Row row) {}
+  record WindowedRow(long stepStart, Row row) {}
 
   private final View view;
   private final List<Column> columns = new ArrayList<>();
@@ -60,10 +60,10 @@ final class RowParser {
     }
     require(Integer.bitCount(seenMask) == members.size(), "a column is missing");
     require(
-        view.isWindowBound(lastBounds[0]) && lastBounds[1] - lastBounds[0] == view.windowMillis(),
+        view.windows().hasWindow(lastBounds[0], lastBounds[1]),
         "the bounds are not those of a window");
     return new WindowedRow(
-        lastBounds[0],
+        lastBounds[1] - view.windows().stepMillis(),
         new Row(
             view.packKey(values), values[keyCount], values[keyCount + 1], values[keyCount + 2]));
   }
@@ -76,18 +76,21 @@ final class RowParser {
   }
 
   private long parseValue(Column column, JsonParser parser) throws IOException {
-    if (column.type() == Column.Type.HEXADECIMAL || column.type() == Column.Type.DICTIONARY) {
+    if (column.isString()) {
       require(parser.currentToken() == JsonToken.VALUE_STRING, "expected a string");
       return column.encodeString(parser.getText());
     }
     if (parser.currentToken() == JsonToken.VALUE_NULL) {
       return Row.NULL;
     }
-    if (column.type() == Column.Type.INTEGER) {
+    if (column.type() == Column.Type.INTEGER || column.type() == Column.Type.APPROXIMATE_COUNT) {
       require(parser.currentToken() == JsonToken.VALUE_NUMBER_INT, "expected an integer");
       return parser.getLongValue();
     }
     BigDecimal value = parser.getDecimalValue();
+    if (column.type() == Column.Type.APPROXIMATE_PERCENTILE) {
+      return Math.round(value.movePointRight(Column.PERCENTILE_SCALE).doubleValue());
+    }
     require(value.scale() == 2 || !requiresDeclaredScale, "expected a decimal of scale 2");
     return value.movePointRight(2).longValueExact();
   }

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** The received rows of one view. */
+/** The received rows of one view. A window is identified by the start of its last step. */
 final class ViewLog extends TopicLog {
   private final View view;
   private final ThreadLocal<RowParser> parsers;
@@ -43,11 +43,9 @@ final class ViewLog extends TopicLog {
 
   private long storeRow(WindowedRow parsed, int partition, long receivedMicros) {
     Row row = parsed.row();
-    windows
-        .computeIfAbsent(parsed.windowStart(), _ -> new WindowRows())
-        .addRow(row, receivedMicros);
+    windows.computeIfAbsent(parsed.stepStart(), _ -> new WindowRows()).addRow(row, receivedMicros);
     checkPartition(row, partition);
-    return parsed.windowStart();
+    return parsed.stepStart();
   }
 
   private void checkPartition(Row row, int partition) {
@@ -65,35 +63,35 @@ final class ViewLog extends TopicLog {
     partitions[index] = partition + 1;
   }
 
-  synchronized long countRows(long windowStart) {
-    WindowRows rows = windows.get(windowStart);
+  synchronized long countRows(long stepStart) {
+    WindowRows rows = windows.get(stepStart);
     return rows == null ? 0 : rows.getRowCount();
   }
 
   /** Returns when the window's first row was received, or the maximum for no row. */
-  synchronized long getFirstRowMicros(long windowStart) {
-    WindowRows rows = windows.get(windowStart);
+  synchronized long getFirstRowMicros(long stepStart) {
+    WindowRows rows = windows.get(stepStart);
     return rows == null ? Long.MAX_VALUE : rows.getFirstRowMicros();
   }
 
   /** Returns when the window's last row so far was received, or the minimum for no row. */
-  synchronized long getLastRowMicros(long windowStart) {
-    WindowRows rows = windows.get(windowStart);
+  synchronized long getLastRowMicros(long stepStart) {
+    WindowRows rows = windows.get(stepStart);
     return rows == null ? Long.MIN_VALUE : rows.getLastRowMicros();
   }
 
   /** Returns the windows in an inclusive range that have rows not yet compared. */
-  synchronized List<Long> getWindowStarts(long firstStart, long lastStart) {
+  synchronized List<Long> listStepStarts(long firstStart, long lastStart) {
     return List.copyOf(windows.subMap(firstStart, true, lastStart, true).keySet());
   }
 
   /** Compares the rows received so far with the expected rows, and discards them. */
-  void compareWindow(long windowStart, List<Row> expectedRows) {
+  void compareWindow(long stepStart, List<Row> expectedRows) {
     KeyIndex keys = new KeyIndex();
     expectedRows.forEach(row -> keys.addKey(row.key()));
     BitSet seenIndexes = new BitSet();
-    String window = describeWindow(windowStart);
-    removeRows(windowStart)
+    String window = describeWindow(stepStart);
+    removeRows(stepStart)
         .forEachRow(
             row -> {
               int index = keys.addKey(row.key());
@@ -101,7 +99,7 @@ final class ViewLog extends TopicLog {
                 violations.add(Kind.DUPLICATE_ROW, window + " repeats " + row.describe(view));
               } else if (index >= expectedRows.size()) {
                 violations.add(Kind.UNEXPECTED_ROW, window + " has " + row.describe(view));
-              } else if (!expectedRows.get(index).equals(row)) {
+              } else if (!expectedRows.get(index).isSatisfiedBy(row, view)) {
                 String expected = expectedRows.get(index).describe(view);
                 violations.add(
                     Kind.WRONG_ROW,
@@ -117,7 +115,7 @@ final class ViewLog extends TopicLog {
     }
   }
 
-  private synchronized WindowRows removeRows(long windowStart) {
-    return Objects.requireNonNullElseGet(windows.remove(windowStart), WindowRows::new);
+  private synchronized WindowRows removeRows(long stepStart) {
+    return Objects.requireNonNullElseGet(windows.remove(stepStart), WindowRows::new);
   }
 }

@@ -4,7 +4,6 @@ import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.LoadSpec;
-import dev.spillway.testkit.workload.Workload;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -26,11 +25,11 @@ public final class OracleWorker {
   OracleWorker(EventGenerator generator, @Nullable FraudScorer scorer) {
     checkScorer(generator.getSpec(), scorer);
     this.generator = generator;
-    this.scorer = generator.getSpec().workload() == Workload.FRAUD ? scorer : null;
+    this.scorer = generator.getSpec().workload().hasFraudView() ? scorer : null;
   }
 
   static boolean canCompute(LoadSpec spec, @Nullable FraudScorer scorer) {
-    return spec.workload() != Workload.FRAUD || scorer != null;
+    return !spec.workload().hasFraudView() || scorer != null;
   }
 
   public static void checkScorer(LoadSpec spec, @Nullable FraudScorer scorer) {
@@ -41,11 +40,8 @@ public final class OracleWorker {
 
   WindowTotals computeTotals(List<EventRange> ranges) {
     WindowTotals totals = new WindowTotals(generator.getSpec().createExtraViews());
-    long stride = generator.getSpec().producers().count();
     for (EventRange range : ranges) {
-      for (int offset = 0; offset < range.count(); offset++) {
-        totals.addEvent(generator.generateEvent(range.firstIndex() + offset * stride), scorer);
-      }
+      range.generateEvents(generator, event -> totals.addEvent(event, scorer));
     }
     return totals;
   }

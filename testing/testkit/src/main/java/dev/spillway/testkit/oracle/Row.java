@@ -13,6 +13,15 @@ public record Row(long key, long first, long second, long third) {
   /** The value of a NULL column. */
   public static final long NULL = Long.MIN_VALUE;
 
+  /** Returns whether {@code actual} is a correct result for this exact row of the same key. */
+  public boolean isSatisfiedBy(Row actual, View view) {
+    List<Column> columns = view.valueColumns();
+    return equals(actual)
+        || (columns.get(0).isCorrectValue(first, actual.first)
+            && columns.get(1).isCorrectValue(second, actual.second)
+            && third == actual.third);
+  }
+
   public String describe(View view) {
     StringJoiner text = new StringJoiner(", ", "{", "}");
     appendColumns(text, view.keyColumns(), view.unpackKey(key));

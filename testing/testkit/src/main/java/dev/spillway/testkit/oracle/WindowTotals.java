@@ -9,12 +9,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -113,13 +110,14 @@ public final class WindowTotals {
     return switch (view.topic()) {
       case "product_stats" -> computeProductStats().toList();
       case "top_products" ->
-          rank(
+          Ranking.selectTop(
+              TOP_COUNT,
               products
                   .streamIndexes()
                   .mapToObj(
                       index ->
                           new Row(products.getKey(index), products.getTotal(index, EVENTS), 0, 0)));
-      case "top_sellers" -> rank(computeSellerRevenue());
+      case "top_sellers" -> Ranking.selectTop(TOP_COUNT, computeSellerRevenue());
       case "suspicious_products" ->
           computeCountsAndSums(products, SUSPICIOUS_EVENTS, AMOUNT_AT_RISK);
       default -> {
@@ -192,22 +190,6 @@ public final class WindowTotals {
                     toNullableSum(totals.getTotal(index, sumColumn)),
                     0))
         .toList();
-  }
-
-  /** Orders by the first value descending, then by key, and sets the row number. */
-  private static List<Row> rank(Stream<Row> rows) {
-    Comparator<Row> order =
-        Comparator.comparingLong(Row::first).reversed().thenComparingLong(Row::key);
-    NavigableSet<Row> best = new TreeSet<>(order);
-    rows.forEach(
-        row -> {
-          if (best.add(row) && best.size() > TOP_COUNT) {
-            best.removeLast();
-          }
-        });
-    List<Row> ranking = new ArrayList<>();
-    best.forEach(row -> ranking.add(new Row(row.key(), row.first(), ranking.size() + 1L, 0)));
-    return ranking;
   }
 
   /** Amounts are positive, so a sum of 0 had no input, and SQL makes it NULL. */

@@ -1,6 +1,8 @@
 package dev.spillway.testkit.workload;
 
 import java.math.BigDecimal;
+import java.net.Inet4Address;
+import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -12,6 +14,12 @@ import java.util.stream.Stream;
  * @param dictionary the sorted values of a {@link Type#DICTIONARY} column; otherwise empty
  */
 public record Column(String name, Type type, List<String> dictionary) {
+  public static final int PERCENTILE_SCALE = 2;
+
+  /** Five times the promised standard error, so that a correct estimate never fails a run. */
+  private static final double MAX_COUNT_ERROR = 0.05;
+
+  private static final double MAX_PERCENTILE_ERROR = 0.01;
   private static final HexFormat HEX = HexFormat.of();
 
   /** How a value maps to a long. */
@@ -22,7 +30,13 @@ public record Column(String name, Type type, List<String> dictionary) {
     /** A string of 16 lower-case hexadecimal digits. */
     HEXADECIMAL,
     /** A string, as its index in the dictionary. */
-    DICTIONARY
+    DICTIONARY,
+    /** An IPv4 address in dotted form, as its 32 bits. */
+    IP_ADDRESS,
+    /** An estimate of a count. */
+    APPROXIMATE_COUNT,
+    /** An estimate of a percentile, in units of {@link #PERCENTILE_SCALE} decimal digits. */
+    APPROXIMATE_PERCENTILE
   }
 
   static Column of(String name, Type type) {
@@ -41,21 +55,44 @@ public record Column(String name, Type type, List<String> dictionary) {
     return new Column(name, Type.DICTIONARY, values.distinct().sorted().toList());
   }
 
+  public boolean isString() {
+    return type == Type.HEXADECIMAL || type == Type.DICTIONARY || type == Type.IP_ADDRESS;
+  }
+
   /** Returns the long that stands for a value of a string column. */
   public long encodeString(String text) {
     long value =
-        type == Type.HEXADECIMAL
-            ? HexFormat.fromHexDigitsToLong(text)
-            : Math.max(0, Collections.binarySearch(dictionary, text));
+        switch (type) {
+          case HEXADECIMAL -> HexFormat.fromHexDigitsToLong(text);
+          case IP_ADDRESS ->
+              Integer.toUnsignedLong(
+                  ByteBuffer.wrap(Inet4Address.ofLiteral(text).getAddress()).getInt());
+          default -> Math.max(0, Collections.binarySearch(dictionary, text));
+        };
     if (!formatValue(value).equals(text)) {
       throw new IllegalArgumentException("no event has the " + name + " '" + text + "'");
     }
     return value;
   }
 
+  /** Returns whether {@code actual} is the exact value {@code expected}, or a valid estimate. */
+  public boolean isCorrectValue(long expected, long actual) {
+    // The further unit allows for rounding.
+    double tolerance =
+        switch (type) {
+          case APPROXIMATE_COUNT -> MAX_COUNT_ERROR * expected + 1;
+          case APPROXIMATE_PERCENTILE -> MAX_PERCENTILE_ERROR * expected + 1;
+          default -> 0;
+        };
+    return expected == actual
+        || (tolerance > 0 && Math.abs((double) actual - expected) <= tolerance);
+  }
+
   public String formatValue(long value) {
     return switch (type) {
-      case INTEGER -> Long.toString(value);
+      case INTEGER, APPROXIMATE_COUNT -> Long.toString(value);
+      case APPROXIMATE_PERCENTILE -> BigDecimal.valueOf(value, PERCENTILE_SCALE).toString();
+      case IP_ADDRESS -> Viewers.formatIp((int) value);
       case DECIMAL -> BigDecimal.valueOf(value, 2).toString();
       case HEXADECIMAL -> HEX.toHexDigits(value);
       case DICTIONARY -> dictionary.get((int) value);

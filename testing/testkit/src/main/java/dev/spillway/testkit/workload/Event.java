@@ -20,8 +20,10 @@ public record Event(
     int dwellMillis,
     boolean isBad) {
 
+  public static final int SHOW_COUNT = 2000;
+  public static final int MAX_DWELL_MILLIS = 29_999;
+
   private static final int SELLER_COUNT = 50_000;
-  private static final int SHOW_COUNT = 2000;
 
   /** The value of the event_type column. */
   public enum Type {
@@ -41,7 +43,7 @@ public record Event(
     return 1 + Hashing.toRange(Hashing.mix(productId), SELLER_COUNT);
   }
 
-  static int getShowId(int productId) {
+  public static int getShowId(int productId) {
     return 1 + getSellerId(productId) % SHOW_COUNT;
   }
 }

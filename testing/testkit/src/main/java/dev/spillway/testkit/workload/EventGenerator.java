@@ -62,7 +62,7 @@ public final class EventGenerator {
         productId,
         quantity,
         quantity * priceCents,
-        Hashing.toRange(Hashing.mix(id + 5), 30_000),
+        Hashing.toRange(Hashing.mix(id + 5), Event.MAX_DWELL_MILLIS + 1),
         badRecordInterval > 0 && Hashing.toRange(Hashing.mix(id + 6), badRecordInterval) == 0);
   }
 

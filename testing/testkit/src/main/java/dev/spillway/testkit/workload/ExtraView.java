@@ -46,7 +46,7 @@ public record ExtraView(View view, Predicate<Event> filter, ToLongFunction<Event
   private static ExtraView of(
       String name, int windowSeconds, Predicate<Event> filter, GroupKey... keys) {
     List<Column> keyColumns = Stream.of(keys).map(GroupKey::column).toList();
-    View view = new View(name, keyColumns, VALUE_COLUMNS, windowSeconds * 1000L);
+    View view = new View(name, keyColumns, VALUE_COLUMNS, Windows.ofTumble(windowSeconds * 1000L));
     return new ExtraView(
         view,
         filter,

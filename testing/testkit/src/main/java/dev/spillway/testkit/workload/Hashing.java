@@ -12,6 +12,13 @@ final class Hashing {
     return bits ^ (bits >>> 31);
   }
 
+  /** A bijection of the integers whose results look random. */
+  static int permute(int value) {
+    int bits = value * 0x9E3779B9;
+    bits = (bits ^ (bits >>> 16)) * 0x85EBCA6B;
+    return bits ^ (bits >>> 13);
+  }
+
   /** Maps uniform bits to an integer from 0 (inclusive) to {@code bound} (exclusive). */
   static int toRange(long bits, int bound) {
     return (int) Math.unsignedMultiplyHigh(bits, bound);

@@ -15,6 +15,14 @@ public record LoadSpec(
     EventSettings events,
     ProducerSettings producers) {
 
+  public LoadSpec {
+    if (workload.hasOverlappingWindows()
+        && producers.protocol() == ProducerSettings.Protocol.PRE_ENCODED) {
+      throw new IllegalArgumentException(
+          "the views of sellers.sql count distinct viewers, so their events cannot be pre-encoded");
+    }
+  }
+
   /** Returns a specification with the default events and four Kafka producers. */
   public static LoadSpec of(Workload workload, long seed, RateProfile rates) {
     return new LoadSpec(

@@ -3,18 +3,18 @@ package dev.spillway.testkit.workload;
 import static dev.spillway.testkit.workload.Column.ofDecimal;
 import static dev.spillway.testkit.workload.Column.ofInteger;
 
+import java.time.Duration;
 import java.util.List;
 
 /**
  * A view's columns other than the window bounds.
  *
  * @param keyColumns each one after the first has a dictionary, so that a key fits in one long
- * @param valueColumns at most three
- * @param windowMillis a multiple of {@link #WINDOW_MILLIS}
+ * @param valueColumns two or three, of which the third is exact
  */
 public record View(
-    String topic, List<Column> keyColumns, List<Column> valueColumns, long windowMillis) {
-  /** The window size of the Curio views, and the step in which a run is checked and timed. */
+    String topic, List<Column> keyColumns, List<Column> valueColumns, Windows windows) {
+  /** The window size of the views of curio.sql, and the step in which a run is checked. */
   public static final long WINDOW_MILLIS = 1000;
 
   public static final View PRODUCT_STATS =
@@ -35,17 +35,47 @@ public record View(
           ofInteger("suspicious_events"),
           ofDecimal("amount_at_risk"));
 
+  public static final View SELLER_TOTALS =
+      of(
+          "seller_totals",
+          Windows.ofCumulate(Duration.ofDays(1)),
+          ofInteger("seller_id"),
+          ofInteger("order_count"),
+          ofDecimal("revenue"),
+          ofInteger("buyer_count"));
+  public static final View SHOW_AUDIENCE =
+      of(
+          "show_audience",
+          Windows.ofHop(Duration.ofMinutes(1)),
+          ofInteger("show_id"),
+          Column.of("viewer_count", Column.Type.APPROXIMATE_COUNT),
+          Column.of("p95_dwell_ms", Column.Type.APPROXIMATE_PERCENTILE));
+  public static final View BESTSELLERS =
+      of(
+          "bestsellers",
+          Windows.ofHop(Duration.ofMinutes(5)),
+          ofInteger("product_id"),
+          ofInteger("event_count"),
+          ofInteger("row_num"));
+  public static final View SHARED_ADDRESSES =
+      of(
+          "shared_addresses",
+          Windows.ofHop(Duration.ofMinutes(10)),
+          Column.of("ip", Column.Type.IP_ADDRESS),
+          ofInteger("buyer_count"),
+          ofDecimal("largest_amount"));
+
   private static View of(String topic, String keyColumn, Column... valueColumns) {
-    return new View(topic, List.of(ofInteger(keyColumn)), List.of(valueColumns), WINDOW_MILLIS);
+    return of(topic, Windows.ofTumble(WINDOW_MILLIS), ofInteger(keyColumn), valueColumns);
+  }
+
+  private static View of(String topic, Windows windows, Column keyColumn, Column... valueColumns) {
+    return new View(topic, List.of(keyColumn), List.of(valueColumns), windows);
   }
 
   /** Returns the start of the window of {@link #WINDOW_MILLIS} that contains the time. */
   public static long getWindowStart(long epochMillis) {
     return epochMillis - Math.floorMod(epochMillis, WINDOW_MILLIS);
-  }
-
-  public boolean isWindowBound(long epochMillis) {
-    return epochMillis % windowMillis == 0;
   }
 
   /** Combines the leading elements of {@code values}, one for each key column, into one key. */

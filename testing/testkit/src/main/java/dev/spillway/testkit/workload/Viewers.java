@@ -7,6 +7,11 @@ import java.util.stream.IntStream;
 public final class Viewers {
   static final int COUNT = 40_000_000;
 
+  /** One of this many viewers has one of {@link #SHARED_IP_COUNT} addresses. */
+  private static final int SHARED_IP_INTERVAL = 50;
+
+  private static final int SHARED_IP_COUNT = 5000;
+
   static final List<String> COUNTRIES =
       List.of("US", "US", "US", "US", "GB", "DE", "FR", "BR", "IN", "JP", "KR", "CA", "MX", "ID");
   private static final List<String> PLATFORMS =
@@ -26,7 +31,24 @@ public final class Viewers {
   }
 
   public static String getIp(long viewerId) {
-    int bits = (int) Hashing.mix(viewerId + 2L * COUNT);
+    return formatIp(getIpBits(viewerId));
+  }
+
+  /** Returns whether other viewers can have this viewer's address. */
+  public static boolean hasSharedIp(long viewerId) {
+    return viewerId % SHARED_IP_INTERVAL == 0;
+  }
+
+  public static int getIpBits(long viewerId) {
+    if (!hasSharedIp(viewerId)) {
+      return Hashing.permute((int) viewerId);
+    }
+    // The cube gives a few addresses many viewers. No viewer has an id above COUNT.
+    double fraction = Hashing.toFraction(Hashing.mix(viewerId + 2L * COUNT));
+    return Hashing.permute(COUNT + 1 + (int) (fraction * fraction * fraction * SHARED_IP_COUNT));
+  }
+
+  static String formatIp(int bits) {
     return (bits >>> 24) + "." + (bits >> 16 & 255) + "." + (bits >> 8 & 255) + "." + (bits & 255);
   }
 

@@ -235,8 +235,8 @@ class ResultCheckerTest {
             addRecord(topic, 0, offset, rows.get(offset), offset);
           }
         });
-    checker.checkWindow(START, windows.get(0));
-    checker.checkWindow(START + 1000, windows.get(1));
+    checker.checkWindow(START, windows.get(0), List.of());
+    checker.checkWindow(START + 1000, windows.get(1), List.of());
     checker.checkRemainingRows(START, START + 1000);
     return violations.getCounts().keySet();
   }
