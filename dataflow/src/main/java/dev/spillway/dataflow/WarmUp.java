@@ -11,6 +11,8 @@ import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.running.RunningState;
+import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -177,13 +179,31 @@ final class WarmUp {
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
+      if (view.window().hasRunningState()) {
+        merger = runSteps(view, merger, rows);
+      }
       if (view.getDistribution().isRanked()) {
         ByteBuffer candidates =
             merger.selectCandidates(0, view.windowMillis(), KeyGroups.SINGLE).getFirst();
-        merger = new WindowMerger(plan, view.id());
+        merger = StageGraph.forWindow(view).stages().get(1).createTable();
         merger.addCandidates(candidates);
       }
       merger.finish(0, view.windowMillis()).encodeAll();
     }
+  }
+
+  /** Passes {@code rows} through running state, and returns the table of a step's groups. */
+  private static WindowMerger runSteps(ViewDefinition view, WindowMerger pane, ByteBuffer rows) {
+    WindowMerger result = StageGraph.forWindow(view).stages().getFirst().createTable();
+    long startMillis = view.window().getStepEnd(0);
+    try (RunningState state =
+        new RunningState(view, KeyGroups.onePerPartition(KEY_GROUP_COUNT), 0, startMillis)) {
+      state.addRows(rows);
+      long nextMillis = view.window().getStepEnd(startMillis);
+      state.advanceTo(nextMillis);
+      state.finishStep(pane, view.window().getStepEnd(nextMillis), result::add);
+      state.advanceTo(nextMillis + view.window().sizeMillis());
+    }
+    return result;
   }
 }

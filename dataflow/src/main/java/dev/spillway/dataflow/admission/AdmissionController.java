@@ -17,6 +17,7 @@ import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.StateLog;
 import dev.spillway.log.state.StepWindow;
 import dev.spillway.log.state.WaitingInput;
 import dev.spillway.log.state.WaitingViews;
@@ -43,6 +44,7 @@ public final class AdmissionController implements Admission {
   private final BiConsumer<Long, List<BatchDescriptor>> sealListener;
   private final AdmissionMetrics metrics;
   private final WindowDelays delays;
+  private final StepBacklogs stepBacklogs;
   private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
   private final BacklogEstimate backlog = new BacklogEstimate();
 
@@ -71,6 +73,7 @@ public final class AdmissionController implements Admission {
     this.sealListener = sealListener;
     metrics = new AdmissionMetrics(registry);
     delays = new WindowDelays(limits.maxDelayMillis());
+    stepBacklogs = new StepBacklogs(limits.maxDelayMillis());
   }
 
   /** Returns the load that this node reports to the others. Any thread. */
@@ -87,6 +90,10 @@ public final class AdmissionController implements Admission {
         router.backlogMillisByTableId(),
         router.millisPerRecordByTableId(),
         state.getNodes()::isDecided);
+    stepBacklogs.update(
+        measureStepLags(state),
+        state.getTimeMillis(),
+        delays.isOutage(state.getTimeMillis(), log.isServing()));
     Map<Integer, Long> oldestEnds = findOldestWindowEnds();
     delays.update(
         oldestEnds, sumLaterInputMillis(oldestEnds), state.getTimeMillis(), log.isServing());
@@ -98,6 +105,16 @@ public final class AdmissionController implements Admission {
     metrics.memoryBytes.set((double) usage.getTotalMemoryBytes());
     metrics.windowDelaySeconds.set(getOldestWindowDelayMillis() / 1e3);
     metrics.refusing.set(refusals.isEmpty() ? 0 : 1);
+  }
+
+  private static Map<Integer, Long> measureStepLags(SequencerState state) {
+    Map<Integer, Long> lagMillisByViewId = new HashMap<>();
+    for (StateLog view : state.getWindows().getStateLogs()) {
+      view.findStepFrom(0)
+          .map(step -> Math.max(0, state.getTimeMillis() - step.endMillis()))
+          .ifPresent(lagMillis -> lagMillisByViewId.put(view.getViewId(), lagMillis));
+    }
+    return lagMillisByViewId;
   }
 
   /** Updates {@link #sampledRefusals}, and returns the refusals to report. */
@@ -185,13 +202,15 @@ public final class AdmissionController implements Admission {
 
   /**
    * Returns, by table id, the end of the oldest window or pane without a result, apart from those
-   * of waiting views.
+   * of waiting views, and from the steps of views that are catching up.
    */
   private Map<Integer, Long> findOldestWindowEnds() {
     Map<Integer, Long> endMillisByTableId = new HashMap<>();
     WaitingViews waitingViews = log.getState().getWaitingViews();
     for (PendingInterval interval : waitingViews.listActiveIntervals()) {
-      if (!waitingViews.contains(interval.outputId())) {
+      if (!waitingViews.contains(interval.outputId())
+          && !(interval instanceof StepWindow
+              && stepBacklogs.isCatchingUp(interval.outputId().definitionId()))) {
         endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
       }
     }

@@ -42,7 +42,7 @@ final class WindowDelays {
       Map<Integer, Long> laterInputMillis,
       long nowMillis,
       boolean isServing) {
-    if (!isServing || nowMillis - timeMillis > OUTAGE_MILLIS) {
+    if (isOutage(nowMillis, isServing)) {
       boolean isContinued = !outages.isEmpty() && outages.getLast().endMillis == timeMillis;
       outages.add(
           new Outage(isContinued ? outages.removeLast().startMillis : timeMillis, nowMillis));
@@ -60,6 +60,11 @@ final class WindowDelays {
         recoveryEndByTableId.put(tableId, nowMillis + RECOVERY_MILLIS);
       }
     }
+  }
+
+  /** Returns whether an outage has lasted since the previous {@link #update}. */
+  boolean isOutage(long nowMillis, boolean isServing) {
+    return !isServing || nowMillis - timeMillis > OUTAGE_MILLIS;
   }
 
   long computeDelayMillis(int tableId) {

@@ -8,6 +8,7 @@ import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.running.LocalPane;
 import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
@@ -89,7 +90,10 @@ final class GroupMerge {
                 (StepWindow) interval,
                 dependencies.states.getOrCreateReplica((StepWindow) interval, target.group()),
                 table,
-                GroupMerge.this::finishIfCovered);
+                paneTrace -> {
+                  trace = paneTrace.orElse(trace);
+                  finishIfCovered();
+                });
         case StageInput.Segments() ->
             throw new IllegalArgumentException("only a Compactor merges " + target);
         case StageInput.Upstream(int index) ->
@@ -358,7 +362,7 @@ final class GroupMerge {
           table.setSuccessor(
               merged ->
                   dependencies.states.addLocalPane(
-                      pane, target.generation(), target.group(), merged));
+                      new LocalPane(pane, target.generation(), merged, trace), target.group()));
         }
         table.finish(committing, partitionCount, dependencies.resultSender, this::endMergeStep);
       }

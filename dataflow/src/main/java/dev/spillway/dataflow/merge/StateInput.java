@@ -2,9 +2,12 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.running.StateReplica;
 import dev.spillway.dataflow.running.StepListener;
+import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.StepWindow;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +19,7 @@ final class StateInput implements MergeInput, StepListener {
   private final StepWindow step;
   private final StateReplica replica;
   private final MergeTable table;
-  private final Runnable onFinished;
+  private final Consumer<Optional<DelayTrace>> onFinished;
   private StateReplica.@Nullable Request request;
   private boolean isFinished;
 
@@ -28,7 +31,7 @@ final class StateInput implements MergeInput, StepListener {
       StepWindow step,
       StateReplica replica,
       MergeTable table,
-      Runnable onFinished) {
+      Consumer<Optional<DelayTrace>> onFinished) {
     this.context = context;
     this.step = step;
     this.replica = replica;
@@ -69,11 +72,11 @@ final class StateInput implements MergeInput, StepListener {
   }
 
   @Override
-  public boolean onRowsEnd(boolean isComplete) {
+  public boolean onRowsEnd(boolean isComplete, Optional<DelayTrace> paneTrace) {
     isFinished = isComplete && !hasOverflowed;
     hasOverflowed = false;
     if (isFinished) {
-      onFinished.run();
+      onFinished.accept(paneTrace);
     } else {
       table.clear();
     }

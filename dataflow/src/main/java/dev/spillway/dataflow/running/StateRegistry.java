@@ -2,11 +2,9 @@ package dev.spillway.dataflow.running;
 
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.Pane;
 import dev.spillway.log.state.StateLog;
 import dev.spillway.log.state.StepWindow;
 import dev.spillway.transport.Scheduler;
@@ -33,13 +31,11 @@ public final class StateRegistry {
     return getOrCreateView(step.getLog()).getOrCreateReplica(step.getKeyGroups(), group);
   }
 
-  /**
-   * Offers the table of a merged key group of a closing pane, which must not be used afterwards.
-   */
-  public void addLocalPane(Pane pane, int generation, int group, WindowMerger table) {
-    Optional.ofNullable(viewsById.get(pane.outputId().definitionId()))
-        .flatMap(view -> view.findReplica(pane.getKeyGroups().getRange(group)))
-        .ifPresent(replica -> replica.addLocalPane(pane, generation, table));
+  /** Offers key group {@code group} of a closing pane to its replica, if this node has one. */
+  public void addLocalPane(LocalPane local, int group) {
+    Optional.ofNullable(viewsById.get(local.pane().outputId().definitionId()))
+        .flatMap(view -> view.findReplica(local.pane().getKeyGroups().getRange(group)))
+        .ifPresent(replica -> replica.addLocalPane(local));
   }
 
   /** Brings the replicas in line with the sequencer's state. */
@@ -103,6 +99,18 @@ public final class StateRegistry {
             ? threads.expensive().getThread(new OutputId.Rows(log.getViewId()))
             : threads.state().get(index);
     return new StateReplica(
-        context, log, keyGroups, group, thread, threads.background().get(index));
+        context,
+        log,
+        keyGroups,
+        group,
+        thread,
+        threads.background().get(index),
+        this::isStepWaitingForLoad);
+  }
+
+  private boolean isStepWaitingForLoad() {
+    return viewsById.values().stream()
+        .flatMap(view -> view.getReplicas().stream())
+        .anyMatch(StateReplica::isLoadAwaited);
   }
 }

@@ -1,12 +1,11 @@
 package dev.spillway.dataflow.running;
 
 import dev.spillway.dataflow.runtime.ComputeQueue;
+import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.VirtualGroupRange;
 import dev.spillway.engine.plan.Window;
-import dev.spillway.log.state.Pane;
 import dev.spillway.log.state.StateLog;
 import dev.spillway.log.state.StateSegment;
 import dev.spillway.log.state.Step;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +50,7 @@ public final class StateReplica {
   private final int group;
   private final VirtualGroupRange range;
   private final Scheduler thread;
+  private final BooleanSupplier isAnyLoadAwaited;
   private final ComputeQueue.Sequence stepWork;
   private final ComputeQueue.Sequence loadWork;
 
@@ -80,12 +81,6 @@ public final class StateReplica {
   private boolean isLoaded;
   private boolean isClosed;
 
-  private record LocalPane(Pane pane, int generation, WindowMerger table) {
-    boolean isValid() {
-      return !pane.isComplete() && pane.getGeneration() == generation;
-    }
-  }
-
   /** A merge's wait for one step. */
   public final class Request {
     private final StepWindow window;
@@ -108,14 +103,20 @@ public final class StateReplica {
     }
   }
 
-  /** {@code thread} does the work of the steps, and {@code loadThread} that of catching up. */
+  /**
+   * {@code thread} does the work of the steps, and {@code loadThread} that of catching up.
+   *
+   * @param isAnyLoadAwaited whether {@link #isLoadAwaited} holds for a replica of this node
+   */
   StateReplica(
       NodeContext context,
       StateLog log,
       KeyGroups keyGroups,
       int group,
       Scheduler thread,
-      Scheduler loadThread) {
+      Scheduler loadThread,
+      BooleanSupplier isAnyLoadAwaited) {
+    this.isAnyLoadAwaited = isAnyLoadAwaited;
     this.context = context;
     this.log = log;
     this.keyGroups = keyGroups;
@@ -140,9 +141,9 @@ public final class StateReplica {
   }
 
   /** Takes over the table in which this node has merged a closing pane. */
-  void addLocalPane(Pane pane, int generation, WindowMerger paneTable) {
+  void addLocalPane(LocalPane local) {
     if (isLoaded) {
-      localPanes.add(new LocalPane(pane, generation, paneTable));
+      localPanes.add(local);
       advance();
     }
   }
@@ -154,6 +155,11 @@ public final class StateReplica {
   /** Returns whether it has caught up with the log since it was created or had to start again. */
   boolean isLoaded() {
     return isLoaded;
+  }
+
+  /** Returns whether it is loading, and a merge waits for that. */
+  boolean isLoadAwaited() {
+    return !isLoaded && hasRequests() && reader != null && table != null && !table.isBlocked();
   }
 
   boolean hasRequests() {
@@ -306,7 +312,10 @@ public final class StateReplica {
         new SegmentReader.Listener() {
           @Override
           public boolean canAcceptBlocks() {
-            return !target.isBlocked();
+            // After a restart of all nodes, the standbys leave the cores and the disk to the
+            // owners.
+            return !target.isBlocked()
+                && (isLoaded || hasRequests() || !isAnyLoadAwaited.getAsBoolean());
           }
 
           @Override
@@ -338,7 +347,7 @@ public final class StateReplica {
     if (request == null || unreleasedRequest != null) {
       return false;
     }
-    Optional<WindowMerger> closingPane = takeLocalPane(request.window, paneStartMillis);
+    Optional<LocalPane> closingPane = takeLocalPane(request.window, paneStartMillis);
     if (closingPane.isEmpty() && paneStartMillis < step.endMillis()) {
       return false;
     }
@@ -348,21 +357,23 @@ public final class StateReplica {
     stepWork.submit(
         0,
         () -> {
-          source.finishStep(step, closingPane, closingDigest, request.listener);
+          source.finishStep(
+              step, closingPane.map(LocalPane::table), closingDigest, request.listener);
           return !source.hasFailed();
         },
         isComplete -> {
           if (!request.isReleased) {
-            deliverStep(step, request, isComplete);
+            deliverStep(step, request, isComplete, closingPane.map(LocalPane::trace));
           }
           finishWork(source);
         });
     return true;
   }
 
-  private void deliverStep(Step step, Request request, boolean isComplete) {
+  private void deliverStep(
+      Step step, Request request, boolean isComplete, Optional<DelayTrace> paneTrace) {
     unreleasedRequest = request;
-    if (request.listener.onRowsEnd(isComplete) && isComplete) {
+    if (request.listener.onRowsEnd(isComplete, paneTrace) && isComplete) {
       requests.remove(step.startMillis(), request);
       positionMillis = step.endMillis();
     } else {
@@ -372,13 +383,13 @@ public final class StateReplica {
   }
 
   /** A step whose rows were discarded waits for the committed pane, which settles the dispute. */
-  private Optional<WindowMerger> takeLocalPane(StepWindow window, long paneStartMillis) {
+  private Optional<LocalPane> takeLocalPane(StepWindow window, long paneStartMillis) {
     for (LocalPane local : localPanes) {
       if (window.getGeneration() == 0
-          && local.pane.startMillis() == paneStartMillis
-          && window.findClosingPane().equals(Optional.of(local.pane))) {
+          && local.pane().startMillis() == paneStartMillis
+          && window.findClosingPane().equals(Optional.of(local.pane()))) {
         localPanes.remove(local);
-        return Optional.of(local.table);
+        return Optional.of(local);
       }
     }
     return Optional.empty();

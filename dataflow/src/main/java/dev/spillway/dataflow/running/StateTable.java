@@ -69,6 +69,7 @@ final class StateTable {
             blockBytes,
             (long) BLOCKS_PER_FILE * blockBytes);
     state = new RunningState(view, keyGroups, group, step.windowStartMillis());
+    state.setHelperThreads(context.threads().listHelperThreads(fileThread));
     store = files.getStore();
     counts = new WindowCounts(view.window());
   }

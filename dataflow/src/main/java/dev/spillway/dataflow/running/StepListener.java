@@ -1,6 +1,8 @@
 package dev.spillway.dataflow.running;
 
+import dev.spillway.dataflow.runtime.DelayTrace;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** The merge that waits for the groups of one step. */
 public interface StepListener {
@@ -13,6 +15,8 @@ public interface StepListener {
   /**
    * Runs on the main loop after all rows. If it returns false, or {@code isComplete} is false, the
    * listener must discard them, and gets them again later.
+   *
+   * @param paneTrace that of the closing pane, if this node has merged it
    */
-  boolean onRowsEnd(boolean isComplete);
+  boolean onRowsEnd(boolean isComplete, Optional<DelayTrace> paneTrace);
 }

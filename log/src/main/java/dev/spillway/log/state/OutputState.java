@@ -339,12 +339,17 @@ final class OutputState {
     return !previous.equals(List.copyOf(versions.values()));
   }
 
-  /** Returns the incomplete intervals that end within {@code spanMillis} of the oldest one. */
+  /**
+   * Returns the incomplete intervals that end within {@code spanMillis} of the oldest one. Steps
+   * are computed in order, so only the first of a backlog are among them, but all their panes.
+   */
   List<PendingInterval> listIncompleteIntervals(long spanMillis) {
     List<PendingInterval> intervals = new ArrayList<>();
+    int stepCount = 0;
     for (PendingWindow window : pendingWindows.values()) {
       List<Pane> panes = window.getPanes();
-      for (int index = 0; index <= panes.size(); index++) {
+      boolean isDeferred = window instanceof StepWindow && ++stepCount > 2 * MAX_STEPS_AHEAD;
+      for (int index = 0; index < panes.size() + (isDeferred ? 0 : 1); index++) {
         PendingInterval interval = index < panes.size() ? panes.get(index) : window;
         if (!intervals.isEmpty()
             && interval.endMillis() - intervals.getFirst().endMillis() > spanMillis) {

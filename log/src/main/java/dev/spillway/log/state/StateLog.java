@@ -3,8 +3,6 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Window;
-import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -32,33 +30,21 @@ import org.jspecify.annotations.Nullable;
  * about ten ever shorter ones, and the panes of the last few seconds.
  */
 public final class StateLog {
-  /** The new segments that start a compaction. */
-  private static final int MIN_NEW_COUNT = 16;
-
-  /**
-   * The same while a node loads the state, which must start again if its next segment is merged.
-   */
-  private static final int MIN_NEW_COUNT_WHILE_LOADING = 256;
-
-  /** The latest panes are not compacted, so that a node that is behind can still read them. */
-  private static final int RECENT_PANE_COUNT = 8;
-
-  /** A packed key group is read and written as a whole. */
-  private static final long MAX_PACKED_BYTES = 8 << 20;
-
   private final OutputState output;
   private final StateHolders holders;
   private final NavigableMap<Long, StateSegment> segments = new TreeMap<>();
-  private final CompactionPolicy mergePolicy = new CompactionPolicy(Long.MAX_VALUE);
-  private final CompactionPolicy packPolicy = new CompactionPolicy(MAX_PACKED_BYTES);
+  private final WindowCompactionPlanner planner = new WindowCompactionPlanner();
 
   /** The ends of the input that an operator has given up. No later window starts before them. */
   private final NavigableSet<Long> restarts = new TreeSet<>();
 
+  /** The starts of the incomplete panes, which the steps hold. */
+  private final NavigableSet<Long> paneStarts = new TreeSet<>();
+
   private @Nullable Compaction compaction;
   private long byteCount;
 
-  /** Whether a pane has been added since the policies were last asked. */
+  /** Whether a pane has been added since the planner was last asked. */
   private boolean hasNewPane;
 
   StateLog(OutputState output, KeyGroups keyGroups) {
@@ -127,13 +113,15 @@ public final class StateLog {
 
   /** Returns the start of the first incomplete pane, or the highest long. */
   public long getFirstPaneStart() {
-    return streamPanes().mapToLong(Pane::startMillis).findFirst().orElse(Long.MAX_VALUE);
+    return Objects.requireNonNullElse(paneStarts.ceiling(getUnpublishedMillis()), Long.MAX_VALUE);
   }
 
-  private Stream<Pane> streamPanes() {
-    return output.getPendingWindows().values().stream()
-        .filter(StepWindow.class::isInstance)
-        .flatMap(window -> window.getPanes().stream());
+  void openPane(Pane pane) {
+    paneStarts.add(pane.startMillis());
+  }
+
+  void closePane(Pane pane) {
+    paneStarts.remove(pane.startMillis());
   }
 
   Step getStep(long startMillis) {
@@ -161,9 +149,8 @@ public final class StateLog {
   boolean hasEarlierInput(Step step) {
     Map.Entry<Long, StateSegment> last = segments.lowerEntry(step.startMillis());
     return (last != null && last.getValue().endMillis() > step.windowStartMillis())
-        || streamPanes()
-            .takeWhile(pane -> pane.startMillis() < step.startMillis())
-            .anyMatch(pane -> pane.startMillis() >= step.windowStartMillis());
+        || Objects.requireNonNullElse(paneStarts.lower(step.startMillis()), Long.MIN_VALUE)
+            >= step.windowStartMillis();
   }
 
   Stream<Long> streamChunkIds() {
@@ -226,11 +213,16 @@ public final class StateLog {
       addSegment(StateSegment.create(compaction, compaction.getKind() == Compaction.Kind.PACK));
       compaction = null;
     }
+    // A skipped step is published without waiting for its other panes.
+    paneStarts.headSet(getUnpublishedMillis()).clear();
     Optional<Step> first = findStepFrom(0);
     deleteBefore(first.map(Step::windowStartMillis).orElse(Long.MAX_VALUE), chunks);
     if (compaction == null && hasNewPane && first.isPresent() && !segments.isEmpty()) {
       hasNewPane = false;
-      startCompaction(first.get());
+      compaction =
+          planner
+              .planCompaction(segments, first.get(), getFirstPaneStart(), holders.isLoading())
+              .orElse(null);
     }
   }
 
@@ -249,43 +241,11 @@ public final class StateLog {
     }
   }
 
-  /** The inputs lie in the window of {@code step}, and have no incomplete pane between them. */
-  private void startCompaction(Step step) {
-    Window window = step.view().window();
-    int minCount = holders.isLoading() ? MIN_NEW_COUNT_WHILE_LOADING : MIN_NEW_COUNT;
-    boolean isSliding = window.kind() == Window.Kind.HOP;
-    long paneMillis = Math.min(window.stepMillis(), StageGraph.PANE_MILLIS);
-    long endMillis =
-        Math.min(
-            Math.min(step.endMillis(), segments.lastEntry().getValue().endMillis())
-                - RECENT_PANE_COUNT * paneMillis,
-            getFirstPaneStart());
-    Compaction.Kind kind = Compaction.Kind.MERGE;
-    List<StateSegment> inputs =
-        mergePolicy.selectInputs(
-            segments,
-            Math.max(step.windowStartMillis(), isSliding ? step.startMillis() : 0),
-            endMillis,
-            minCount);
-    // The steps of a short window are deleted before packing them would pay.
-    if (inputs.isEmpty() && isSliding && window.sizeMillis() / paneMillis > 2 * MIN_NEW_COUNT) {
-      kind = Compaction.Kind.PACK;
-      inputs =
-          packPolicy.selectInputs(
-              segments,
-              step.windowStartMillis(),
-              Math.min(endMillis, step.startMillis()),
-              minCount);
-    }
-    compaction = inputs.isEmpty() ? null : new Compaction(step.view(), kind, inputs);
-  }
-
   void restore(WireReader reader) {
     holders.restore(reader);
     reader.readList(StateSegment::readFrom).forEach(this::addSegment);
     restarts.addAll(reader.readList(WireReader::readVarLong));
-    mergePolicy.restore(reader);
-    packPolicy.restore(reader);
+    planner.restore(reader);
     hasNewPane = reader.readBoolean();
     if (reader.readBoolean()) {
       compaction =
@@ -301,8 +261,7 @@ public final class StateLog {
     holders.writeTo(writer);
     writer.writeList(segments.values(), StateSegment::writeTo);
     writer.writeList(restarts, (millis, target) -> target.writeVarLong(millis));
-    mergePolicy.writeTo(writer);
-    packPolicy.writeTo(writer);
+    planner.writeTo(writer);
     writer.writeBoolean(hasNewPane).writeBoolean(compaction != null);
     if (compaction != null) {
       writer.writeEnum(compaction.getKind());

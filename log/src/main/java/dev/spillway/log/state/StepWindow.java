@@ -84,6 +84,19 @@ public final class StepWindow extends ViewWindow {
     return getOrCreatePane(timeMillis, Optional.of(log.getHolders().getPlacement()));
   }
 
+  @Override
+  Pane getOrCreatePane(long timeMillis, Optional<StatePlacement> panePlacement) {
+    Pane pane = super.getOrCreatePane(timeMillis, panePlacement);
+    log.openPane(pane);
+    return pane;
+  }
+
+  @Override
+  void removePane(Pane pane) {
+    super.removePane(pane);
+    log.closePane(pane);
+  }
+
   /** Moves a complete pane to the log, and returns the chunks that the step no longer needs. */
   List<Command.CommitResult> commitPane(Pane pane) {
     if (pane.isClosing()) {

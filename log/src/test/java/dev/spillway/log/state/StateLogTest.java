@@ -52,6 +52,19 @@ class StateLogTest {
   }
 
   @Test
+  void eachLongStepOfASlidingWindowEndsAsOneSegment() {
+    deploy(new Window(Kind.HOP, DAY_MILLIS, 20_000, 0));
+    reportLoaded(1, sequencer.state.getKeyGroups(), 0, 1);
+    for (int second = 0; second < 70; second++) {
+      runSecond();
+    }
+
+    assertThat(getLog().getSegmentsAfter(0))
+        .extracting(StateSegment::recordCount)
+        .startsWith(20L, 20L, 20L, 1L);
+  }
+
+  @Test
   void stepsWithoutInputArePublishedWithRowsUntilTheWindowIsEmpty() {
     deploy(HOP);
     runSecond();

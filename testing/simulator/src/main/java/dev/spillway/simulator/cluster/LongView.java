@@ -14,6 +14,8 @@ public enum LongView {
   /** It has enough steps to be packed. */
   SLIDING_BY_PRODUCT("HOP", 100, 4000, 0),
   SLIDING_TOP_PRODUCTS("HOP", 700, 2100, 300),
+  /** The panes of its steps are merged. */
+  SLIDING_COARSE_BY_PRODUCT("HOP", 4000, 40_000, 0),
   /** It keeps the groups with at least {@link #MIN_FREQUENT_COUNT} events. */
   SLIDING_FREQUENT("HOP", 400, 1600, 0),
   /** It has enough steps to be merged. */

@@ -205,7 +205,9 @@ public record Scenario(
             pick(new SplittableRandom(~seed + 1).split(), SPILL_BYTE_COUNTS),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
             // A separate generator, so that the regression seeds keep their other choices.
-            pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),
+            Math.max(
+                pick(new SplittableRandom(~seed), List.of(1, 400, 2 << 20)),
+                pickSchema(seed).getMinChunkBytes()),
             random.nextInt(50) == 0 ? 1 : 0),
         pickNetwork(random),
         DelayDistribution.uniform(100_000, pick(random, List.of(1, 5)) * MILLISECOND)

@@ -214,6 +214,16 @@ public final class Schema {
         : COST_SHARE_WITHOUT_FUNCTION;
   }
 
+  /**
+   * Returns the smallest size of a result chunk at which the views can keep up. A result's chunks
+   * commit one after another, so a view with ten windows a second cannot have a chunk for each row.
+   */
+  int getMinChunkBytes() {
+    return getCatalog().views().stream().anyMatch(view -> view.window().stepMillis() <= 100)
+        ? 400
+        : 1;
+  }
+
   /** Returns whether a view calls the {@link UnreliableFunction}. */
   public static boolean hasFunction(String viewName) {
     return viewName.startsWith("unreliable_");
