@@ -37,6 +37,17 @@ class SimulationTest {
   }
 
   @Test
+  void everyInvariantHoldsForDistinctCountsAndPercentiles() {
+    int seedCount = 8;
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    Campaign.Result result =
+        Campaign.run(Scenario.FIRST_VALUE_AGGREGATE_SEED, seedCount, threadCount, (_, _) -> {});
+
+    assertThat(result.failures()).as("failures by seed; see bin/simulate replay").isEmpty();
+    assertThat(result.total().faultCount()).isGreaterThan(5L * seedCount);
+  }
+
+  @Test
   void seedDeterminesEveryEvent() {
     LongStream.range(0, 30)
         .parallel()

@@ -6,6 +6,7 @@ import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import dev.spillway.simulator.workload.Batch.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,11 +25,17 @@ final class ExactResults implements Checker {
   private static final Pattern VIEW_DEAD_LETTER =
       Pattern.compile("\"view\":\"(\\w+)\".*amount\\W+(\\d+)");
 
+  private static final Comparator<CommittedBatch> POSITION_ORDER =
+      Comparator.comparingInt((CommittedBatch committed) -> committed.batch.request().partition())
+          .thenComparingLong(CommittedBatch::baseOffset);
+
   private final Set<Integer> acknowledgedIds = new HashSet<>();
   private final Schema schema;
-  private final TreeMap<Long, List<Batch>> batchesByArrival = new TreeMap<>();
+  private final TreeMap<Long, List<CommittedBatch>> batchesByArrival = new TreeMap<>();
   private final Map<PublishedWindows, Map<Integer, List<String>>> rowsByWindow =
       new LinkedHashMap<>();
+
+  private record CommittedBatch(Batch batch, long baseOffset) {}
 
   ExactResults(Schema schema) {
     this.schema = schema;
@@ -37,7 +44,9 @@ final class ExactResults implements Checker {
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
     if (answer.isAcknowledged() && acknowledgedIds.add(batch.id())) {
-      batchesByArrival.computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>()).add(batch);
+      batchesByArrival
+          .computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>())
+          .add(new CommittedBatch(batch, answer.baseOffset()));
     }
   }
 
@@ -118,9 +127,11 @@ final class ExactResults implements Checker {
     return schema.getCatalog().findView(window.outputId()).isEmpty();
   }
 
+  /** Returns the events in the order of their arrival time, partition and offset. */
   private List<Event> listEvents(int tableId, long startMillis, long endMillis) {
     return batchesByArrival.subMap(startMillis, endMillis).values().stream()
-        .flatMap(List::stream)
+        .flatMap(batches -> batches.stream().sorted(POSITION_ORDER))
+        .map(CommittedBatch::batch)
         .filter(batch -> batch.getTableId() == tableId)
         .flatMap(batch -> batch.events().stream())
         .toList();

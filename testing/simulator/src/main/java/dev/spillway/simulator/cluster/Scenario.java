@@ -42,6 +42,9 @@ public record Scenario(
   /** The seeds from this one on have views with running state. Lower ones keep their scenario. */
   public static final long FIRST_LONG_WINDOW_SEED = 1_000_000_000_000L;
 
+  /** The seeds from this one on have distinct counts, percentiles, and first and last values. */
+  public static final long FIRST_VALUE_AGGREGATE_SEED = 2 * FIRST_LONG_WINDOW_SEED;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -226,6 +229,9 @@ public record Scenario(
 
   /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
   private static Schema pickSchema(long seed) {
+    if (seed >= FIRST_VALUE_AGGREGATE_SEED) {
+      return Schema.VALUE_AGGREGATES;
+    }
     return pick(
         new SplittableRandom(Long.reverse(~seed)),
         seed >= FIRST_LONG_WINDOW_SEED

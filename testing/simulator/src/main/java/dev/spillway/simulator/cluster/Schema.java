@@ -164,6 +164,9 @@ public final class Schema {
                       LongView.UNRELIABLE_SLIDING_BY_PRODUCT,
                       LongView.UNRELIABLE_RUNNING_TOP_PRODUCTS)));
 
+  /** {@link #BASIC} and the {@link ValueViews}. */
+  public static final Schema VALUE_AGGREGATES = new Schema(SCRIPT + ValueViews.SCRIPT);
+
   /** The id of table {@code events} in every schema. */
   public static final int TABLE_ID = BASIC.getCatalog().tables().getFirst().id();
 
@@ -237,6 +240,9 @@ public final class Schema {
       if (!event.isMalformed()) {
         groups.computeIfAbsent(isTotals ? 0 : event.product(), _ -> new ArrayList<>()).add(event);
       }
+    }
+    if (ValueViews.contains(viewName)) {
+      return ValueViews.computeRows(viewName, groups);
     }
     Set<Integer> seenCategories = new HashSet<>();
     return groups.values().stream()

@@ -44,7 +44,10 @@ class AggregatesIT {
       GROUP BY window_start, window_end, page QUALIFY page_rank <= 2;
       """;
   private static final Map<String, String> INTERVALS_BY_WINDOW =
-      Map.of("TUMBLE", "INTERVAL '2' SECOND");
+      Map.of(
+          "TUMBLE", "INTERVAL '2' SECOND",
+          "HOP", "INTERVAL '0.5' SECOND, INTERVAL '2' SECOND",
+          "CUMULATE", "INTERVAL '0.5' SECOND, INTERVAL '1' HOUR");
 
   private static final int PAGE_COUNT = 6;
 
