@@ -32,6 +32,9 @@ public abstract class GroupSets {
   /** What a page takes in memory without its entries, and does not take when it is encoded. */
   private static final int EMPTY_PAGE_BYTES = 64;
 
+  /** A slice repeats its group's key and other aggregates, so a smaller one would save nothing. */
+  private static final int MIN_SLICE_BYTES = 256;
+
   /** The format of the states in partials, contributions and panes. */
   private final ValueCodec stateCodec;
 
@@ -196,7 +199,8 @@ public abstract class GroupSets {
 
   private boolean exceedsMemory(int group, int maxSetBytes) {
     ValueSet set = getSet(group);
-    return set.getSize() > 0 && set.getMemoryBytes() - EMPTY_PAGE_BYTES > maxSetBytes;
+    return set.getSize() > 0
+        && set.getMemoryBytes() - EMPTY_PAGE_BYTES > Math.max(maxSetBytes, MIN_SLICE_BYTES);
   }
 
   private boolean hasRuns(int group) {
@@ -233,7 +237,7 @@ public abstract class GroupSets {
    * Returns disjoint states of one group, whose merge is its state. It must not change meanwhile.
    */
   public final Iterator<ByteBuffer> encodeSlices(int group, int sliceBytes) {
-    return runCodec.encodeSlices(readPages(group), sliceBytes);
+    return runCodec.encodeSlices(readPages(group), Math.max(sliceBytes, MIN_SLICE_BYTES));
   }
 
   /** Adds {@code runs} of {@link #encodeSlices} to the values of {@code group}. */
