@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
@@ -82,4 +83,18 @@ public interface Accumulator {
 
   /** Sets the group's result; throws {@code DataException} if it is outside the type's range. */
   void load(int group, ValueVector result, int row);
+
+  /**
+   * Sets the results or failures of {@code count} groups from index {@code start}, in rows from 0.
+   * Sorted groups are scattered in memory, and their cache misses overlap only in a short loop.
+   */
+  default void loadAll(int[] groups, int start, int count, ValueVector result) {
+    for (int row = 0; row < count; row++) {
+      try {
+        load(groups[start + row], result, row);
+      } catch (DataException e) {
+        result.setFailure(row, e.getReason());
+      }
+    }
+  }
 }

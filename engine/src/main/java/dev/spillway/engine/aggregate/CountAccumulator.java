@@ -64,4 +64,9 @@ final class CountAccumulator implements RetractableAccumulator {
   public void load(int group, ValueVector result, int row) {
     result.setRaw(row, counts[group]);
   }
+
+  @Override
+  public void loadAll(int[] groups, int start, int count, ValueVector result) {
+    result.gatherRaw(counts, groups, start, count);
+  }
 }

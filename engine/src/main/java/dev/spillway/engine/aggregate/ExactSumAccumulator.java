@@ -158,6 +158,13 @@ final class ExactSumAccumulator implements RetractableAccumulator {
     }
   }
 
+  @Override
+  public void loadAll(int[] groups, int start, int count, ValueVector result) {
+    // This brings the sums into the cache for the loop that checks them.
+    result.gatherRaw(sums, groups, start, count);
+    RetractableAccumulator.super.loadAll(groups, start, count, result);
+  }
+
   private void addLong(int group, long value) {
     if (Decimals.isSumOverflow(sums[group], value)) {
       addOverflow(group, BigInteger.valueOf(sums[group]));

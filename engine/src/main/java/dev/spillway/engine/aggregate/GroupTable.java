@@ -368,13 +368,7 @@ public final class GroupTable implements OutputState, GroupSource {
   @Override
   public void loadResults(int[] groups, int start, int count, ValueVector[] resultVectors) {
     for (int index = 0; index < accumulators.length; index++) {
-      for (int row = 0; row < count; row++) {
-        try {
-          accumulators[index].load(groups[start + row], resultVectors[index], row);
-        } catch (DataException e) {
-          resultVectors[index].setFailure(row, e.getReason());
-        }
-      }
+      accumulators[index].loadAll(groups, start, count, resultVectors[index]);
     }
   }
 

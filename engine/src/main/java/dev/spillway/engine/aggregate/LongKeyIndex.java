@@ -112,12 +112,12 @@ final class LongKeyIndex implements KeyIndex {
   @Override
   public void load(int[] groups, int start, int count, ValueVector[] keys) {
     for (ValueVector key : keys) {
+      key.gatherRaw(keyByGroup, groups, start, count);
       for (int row = 0; row < count; row++) {
-        int group = groups[start + row];
-        if (group == nullGroup) {
+        if (groups[start + row] == nullGroup) {
           key.setNull(row);
         } else {
-          key.setRaw(row, KeyEncoding.fromSortable(key.type, keyByGroup[group]));
+          key.values[row] = KeyEncoding.fromSortable(key.type, key.values[row]);
         }
       }
     }

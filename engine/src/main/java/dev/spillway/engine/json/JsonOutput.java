@@ -10,6 +10,8 @@ import java.time.Instant;
 
 /** Appends JSON values to an arena. */
 public final class JsonOutput {
+  public static final long MAX_SHORT_INTEGER = 99_999_999;
+
   private static final int MAX_NUMBER_LENGTH = 48;
   private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
   private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
@@ -78,6 +80,22 @@ public final class JsonOutput {
       }
     }
     output.setSize(end);
+  }
+
+  /**
+   * Writes a number from 0 to {@link #MAX_SHORT_INTEGER} as one word at {@code position}, and
+   * returns the position after its last digit. Each step divides all lanes of the word at once.
+   */
+  public static int writeShortInteger(byte[] bytes, int position, long value) {
+    long halves = (value / 10_000) | ((value % 10_000) << 32);
+    long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
+    long pairs = hundreds | ((halves - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
+    long digits = tens | ((pairs - 10 * tens) << 8);
+    int leadingZeroCount = Long.numberOfTrailingZeros(digits | (1L << 56)) / Byte.SIZE;
+    long characters = digits | ('0' * Bytes.LOW_BITS);
+    Bytes.setWord(bytes, position, characters >>> (Byte.SIZE * leadingZeroCount));
+    return position + Long.BYTES - leadingZeroCount;
   }
 
   private static int countDigits(long magnitude) {

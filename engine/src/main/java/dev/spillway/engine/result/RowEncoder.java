@@ -26,10 +26,13 @@ final class RowEncoder {
   private static final int MAX_UNCHECKED_BYTES = 1 << 10;
 
   private final GroupCursor cursor;
-  private final List<OutputColumn> columns = new ArrayList<>();
+  private final OutputColumn[] columns;
 
   /** The text after the last variable column, without the closing brace. */
   private final byte[] suffix;
+
+  /** The most bytes of a row whose values are all short integers. */
+  private final int shortRowBytes;
 
   private final RowFailures failures;
   private final ByteArena text = new ByteArena(256);
@@ -42,6 +45,7 @@ final class RowEncoder {
     this.cursor = cursor;
     failures = new RowFailures(cursor.capacity);
     text.appendByte('{');
+    List<OutputColumn> variableColumns = new ArrayList<>();
     String separator = "";
     Set<String> keyNames =
         view.listKeyOutputs().stream().map(NamedExpression::name).collect(Collectors.toSet());
@@ -58,12 +62,16 @@ final class RowEncoder {
         JsonOutput.appendValue(text, evaluator.getResult(), 0);
       } else {
         int keyStart = keyNames.contains(output.name()) ? nameStart : -1;
-        columns.add(
+        variableColumns.add(
             new OutputColumn("column " + output.name(), text.toArray(), keyStart, evaluator));
         text.setSize(0);
       }
     }
     suffix = text.toArray();
+    columns = variableColumns.toArray(OutputColumn[]::new);
+    shortRowBytes =
+        suffix.length
+            + variableColumns.stream().mapToInt(column -> column.prefix.length + Long.BYTES).sum();
   }
 
   /** Evaluates the cursor's rows. They must be loaded in each call of {@link #writeRows}. */
@@ -100,21 +108,7 @@ final class RowEncoder {
         && !writer.isFull()
         && canAppend.test(cursor.rows.rows[writtenCount])) {
       int row = cursor.rows.rows[writtenCount++];
-      text.setSize(0);
-      key.setSize(0);
-      for (OutputColumn column : columns) {
-        int memberStart = text.getSize() + column.keyStart;
-        text.append(column.prefix);
-        appendColumn(column, row);
-        if (column.keyStart >= 0) {
-          key.appendByte(key.getSize() == 0 ? '{' : ',');
-          key.append(text.getArray(), memberStart, text.getSize() - memberStart);
-        }
-      }
-      if (key.getSize() > 0) {
-        key.appendByte('}');
-      }
-      text.append(suffix);
+      renderColumns(row);
       String reason = failures.getReason(row);
       if (reason != null) {
         JsonOutput.appendSyntax(text, ",\"_error\":");
@@ -126,6 +120,40 @@ final class RowEncoder {
       key.clearAndTrim();
     }
     return !hasUnwrittenRows();
+  }
+
+  /** Fills {@link #text} up to the closing brace, and {@link #key}. */
+  private void renderColumns(int row) {
+    text.setSize(0);
+    key.setSize(0);
+    byte[] bytes = text.reserve(shortRowBytes);
+    int position = 0;
+    for (OutputColumn column : columns) {
+      int memberStart = position + column.keyStart;
+      System.arraycopy(column.prefix, 0, bytes, position, column.prefix.length);
+      position += column.prefix.length;
+      long value = column.values.values[row];
+      if (column.isInteger
+          && column.values.states[row] == ValueVector.PRESENT
+          && value >= 0
+          && value <= JsonOutput.MAX_SHORT_INTEGER) {
+        position = JsonOutput.writeShortInteger(bytes, position, value);
+      } else {
+        text.setSize(position);
+        appendColumn(column, row);
+        position = text.getSize();
+        bytes = text.reserve(shortRowBytes);
+      }
+      if (column.keyStart >= 0) {
+        key.appendByte(key.getSize() == 0 ? '{' : ',');
+        key.append(bytes, memberStart, position - memberStart);
+      }
+    }
+    if (key.getSize() > 0) {
+      key.appendByte('}');
+    }
+    System.arraycopy(suffix, 0, bytes, position, suffix.length);
+    text.setSize(position + suffix.length);
   }
 
   private void appendColumn(OutputColumn column, int row) {
@@ -156,6 +184,7 @@ final class RowEncoder {
 
     final Evaluator evaluator;
     final ValueVector values;
+    final boolean isInteger;
 
     OutputColumn(String label, byte[] prefix, int keyStart, Evaluator evaluator) {
       this.keyStart = keyStart;
@@ -163,6 +192,7 @@ final class RowEncoder {
       this.prefix = prefix;
       this.evaluator = evaluator;
       values = evaluator.getResult();
+      isInteger = values.type.kind() == TypeKind.INT || values.type.kind() == TypeKind.BIGINT;
     }
   }
 }

@@ -119,6 +119,14 @@ public final class ValueVector {
     states[row] = PRESENT;
   }
 
+  /** As {@link #setRaw}, for rows from 0, and {@code count} indexes from index {@code start}. */
+  public void gatherRaw(long[] source, int[] indexes, int start, int count) {
+    for (int row = 0; row < count; row++) {
+      values[row] = source[indexes[start + row]];
+    }
+    Arrays.fill(states, 0, count, PRESENT);
+  }
+
   public void setNull(int row) {
     states[row] = NULL;
   }
