@@ -39,6 +39,10 @@ public final class ChunkStore {
   private final SegmentLog input;
   private final SegmentLog results;
   private final SegmentCleaner resultCleaner;
+
+  /** Input reuses its segments after seconds, but results only after their retention. */
+  private final SegmentPreallocator resultPreallocator;
+
   private final ChunkCache inputCache = new ChunkCache(64 << 20);
   private final ChunkCache resultCache = new ChunkCache(24 << 20);
   private long freeBytes;
@@ -72,6 +76,7 @@ public final class ChunkStore {
             new SegmentLog.Linger(Integer.MAX_VALUE, 0),
             MAX_QUEUED_RESULT_BYTES);
     resultCleaner = new SegmentCleaner(results);
+    resultPreallocator = new SegmentPreallocator(environment, results, config.segmentBytes());
   }
 
   /** Returns the name of a file that {@link #start} reads chunks of {@code kind} from. */
@@ -253,6 +258,9 @@ public final class ChunkStore {
       // one and a half reserves of free space plus their next write, so spares must not hold that.
       input.deleteEmptySegments();
       results.deleteEmptySegments();
+      resultPreallocator.cancel();
+    } else if (!isFull && (freeBytes - config.segmentBytes()) / 4 >= reservedBytes) {
+      resultPreallocator.writeNextStep();
     }
     if (isFull && !wasFull) {
       LOGGER.warn(

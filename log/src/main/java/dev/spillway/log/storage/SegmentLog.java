@@ -203,6 +203,18 @@ final class SegmentLog {
     return spareSegments.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
+  /** Returns the bytes that are used of the current segment. */
+  long getWritePosition() {
+    return current == null ? 0 : current.writePosition;
+  }
+
+  /** Continues in a spare segment, if there is one and each write grows the current one's file. */
+  void leaveGrowingSegment() {
+    if (current != null && current.fileBytes < segmentBytes && !spareSegments.isEmpty()) {
+      closeCurrent();
+    }
+  }
+
   long getQueuedBytes() {
     return queuedBytes;
   }
@@ -261,10 +273,7 @@ final class SegmentLog {
     Segment segment = current;
     if (segment == null || segment.writePosition >= segmentBytes) {
       closeCurrent();
-      segment =
-          spareSegments.isEmpty()
-              ? new Segment(environment.chunkDisk(), formatSegmentName(kind, nextSegmentNumber++))
-              : spareSegments.removeLast();
+      segment = spareSegments.isEmpty() ? createSegment() : spareSegments.removeLast();
       segment.writePosition = 0;
       current = segment;
     }
@@ -272,6 +281,11 @@ final class SegmentLog {
     segment.writePosition += size;
     segment.liveBytes += size;
     return location;
+  }
+
+  /** Returns a segment whose file does not exist yet. */
+  Segment createSegment() {
+    return new Segment(environment.chunkDisk(), formatSegmentName(kind, nextSegmentNumber++));
   }
 
   /** Runs on the writer. */
@@ -473,7 +487,8 @@ final class SegmentLog {
     }
   }
 
-  private void recycle(Segment segment) {
+  /** Keeps an empty segment as a spare if it has its full size, and otherwise deletes it. */
+  void recycle(Segment segment) {
     if (spareSegments.size() < MAX_SPARE_SEGMENTS
         && segment.fileBytes >= segmentBytes
         && !segment.hasFailed) {

@@ -84,7 +84,7 @@ public final class SimulatedDisk {
   /** Flips one bit in a random file, if any file has content. */
   public void flipBit() {
     List<SimulatedFile> candidates =
-        files.values().stream().filter(file -> file.getSize() > 0).toList();
+        files.values().stream().filter(file -> file.findContentLength() > 0).toList();
     if (!candidates.isEmpty()) {
       candidates.get(random.nextInt(candidates.size())).flipBit(random);
     }

@@ -62,7 +62,16 @@ final class SimulatedFile {
   }
 
   void flipBit(RandomGenerator random) {
-    flipBit(random.nextInt(cached.size), random.nextInt(Byte.SIZE));
+    flipBit(random.nextInt(findContentLength()), random.nextInt(Byte.SIZE));
+  }
+
+  /** Leaves out preallocated zeros, where damage would have no effect. */
+  int findContentLength() {
+    int length = cached.size;
+    while (length > 0 && cached.bytes[length - 1] == 0) {
+      length--;
+    }
+    return length;
   }
 
   void flipBit(int position, int bitIndex) {

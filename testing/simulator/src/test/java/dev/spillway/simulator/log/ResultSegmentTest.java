@@ -77,6 +77,40 @@ class ResultSegmentTest {
   }
 
   @Test
+  void writesOverwritePreallocatedBlocksOnceTheLogIsInUse() throws IOException {
+    startStore();
+    runForMillis(2_000);
+    assertThat(disk.getUsedBytes()).isZero();
+    writeChunk(CHUNK_BYTES);
+    runForMillis(2_000);
+    long usedBytes = disk.getUsedBytes();
+
+    // A larger chunk would start the preallocation of the next segment.
+    writeChunk(1_000);
+
+    assertThat(chunks).allMatch(this::isStored);
+    assertThat(disk.getUsedBytes()).isEqualTo(usedBytes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8})
+  void aPowerLossDuringPreallocationLosesNoChunk(int operationCount) throws IOException {
+    startStore();
+    writeChunk(CHUNK_BYTES);
+    disk.cutPowerAfterOperations(operationCount);
+    List<DiskRecord> synced = List.of();
+    while (process.isAlive()) {
+      runForMillis(500);
+      writeChunk(CHUNK_BYTES);
+      synced = chunks.stream().filter(this::isStored).toList();
+    }
+
+    startStore();
+
+    assertThat(readChunks(chunks)).containsAll(synced).contains(chunks.getFirst());
+  }
+
+  @Test
   void aDamagedChunkIsFoundAfterTheStartWithoutAReader() throws IOException {
     writeChunks();
     process.kill();
@@ -241,16 +275,18 @@ class ResultSegmentTest {
 
   private void writeChunks() throws IOException {
     startStore();
-    for (int counter = 1; counter <= CHUNK_COUNT; counter++) {
-      byte[] content = new byte[CHUNK_BYTES];
-      random.nextBytes(content);
-      chunks.add(
-          DiskRecord.create(
-              ProposalId.create(1, ProposalKind.RESULT, counter),
-              List.of(ByteBuffer.wrap(content))));
-      store.write(chunks.getLast(), () -> {});
-      runForMillis(10);
+    for (int count = 0; count < CHUNK_COUNT; count++) {
+      writeChunk(CHUNK_BYTES);
     }
+  }
+
+  private void writeChunk(int byteCount) {
+    byte[] content = new byte[byteCount];
+    random.nextBytes(content);
+    long chunkId = ProposalId.create(1, ProposalKind.RESULT, chunks.size() + 1);
+    chunks.add(DiskRecord.create(chunkId, List.of(ByteBuffer.wrap(content))));
+    store.write(chunks.getLast(), () -> {});
+    runForMillis(10);
   }
 
   private void assertRetainedChunksAreReadable() {
