@@ -6,14 +6,16 @@ public enum PeerChannel {
   CONSENSUS,
   /** Committed sequencer entries. */
   SEQUENCER,
-  /** Chunk replication and reads. */
+  /** Replication and reads of input chunks. */
   CHUNKS,
   /** Contributions to key group owners. */
   EXCHANGE,
   /** Snapshots of the sequencer's state for backups. */
   BACKUP,
   /** The heartbeats that carry proposals to the leader. */
-  PROPOSALS;
+  PROPOSALS,
+  /** Replication and reads of result chunks. */
+  RESULT_CHUNKS;
 
   /**
    * Returns the channel whose listener runs on the thread that sends most messages of this one. The

@@ -18,7 +18,8 @@ import java.util.Optional;
 
 /**
  * Serves this node's store to its peers, and sends requests to theirs, on {@link
- * PeerChannel#CHUNKS}.
+ * PeerChannel#CHUNKS}. Results have {@link PeerChannel#RESULT_CHUNKS}, so that they do not queue
+ * behind a burst's input, and their repair delays no input.
  */
 public final class ChunkProtocol implements PeerListener {
   /** Receives the answers to this node's requests. */
@@ -67,8 +68,8 @@ public final class ChunkProtocol implements PeerListener {
     if (nodeId == localId) {
       store.write(chunk, () -> onStored(localId, chunk.getKey()));
     } else {
-      network.send(
-          nodeId, PeerChannel.CHUNKS, begin(STORE, chunk.getKey()).toBuffer(), chunk.bytes());
+      long chunkId = chunk.getKey();
+      network.send(nodeId, getChannel(chunkId), begin(STORE, chunkId).toBuffer(), chunk.bytes());
     }
   }
 
@@ -82,7 +83,7 @@ public final class ChunkProtocol implements PeerListener {
       monitor.recordRequest(nodeId, chunk.chunkId(), chunk.length());
       network.send(
           nodeId,
-          PeerChannel.CHUNKS,
+          getChannel(chunk.chunkId()),
           begin(FETCH, chunk.chunkId()).writeInt(chunk.checksum()).toBuffer());
     }
   }
@@ -130,12 +131,13 @@ public final class ChunkProtocol implements PeerListener {
   }
 
   private void storeReplica(int senderId, DiskRecord chunk) {
-    if (ProposalId.getKind(chunk.getKey()) == ProposalKind.RESULT) {
+    long chunkId = chunk.getKey();
+    if (isResult(chunkId)) {
       store.cacheResult(chunk);
     }
     store.write(
         chunk,
-        () -> network.send(senderId, PeerChannel.CHUNKS, begin(STORED, chunk.getKey()).toBuffer()));
+        () -> network.send(senderId, getChannel(chunkId), begin(STORED, chunkId).toBuffer()));
   }
 
   private void onStored(int nodeId, long chunkId) {
@@ -146,7 +148,15 @@ public final class ChunkProtocol implements PeerListener {
   /** Also used without a request, for a node that is about to read the chunk. */
   void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
     ByteBuffer bytes = chunk.map(DiskRecord::bytes).orElse(ByteBuffer.allocate(0));
-    network.send(nodeId, PeerChannel.CHUNKS, begin(FETCHED, chunkId).toBuffer(), bytes);
+    network.send(nodeId, getChannel(chunkId), begin(FETCHED, chunkId).toBuffer(), bytes);
+  }
+
+  private static PeerChannel getChannel(long chunkId) {
+    return isResult(chunkId) ? PeerChannel.RESULT_CHUNKS : PeerChannel.CHUNKS;
+  }
+
+  private static boolean isResult(long chunkId) {
+    return ProposalId.getKind(chunkId) == ProposalKind.RESULT;
   }
 
   private static Optional<DiskRecord> readChunk(WireReader reader) {

@@ -379,6 +379,7 @@ class NettyTransportTest {
       network.listen(PeerChannel.PROPOSALS, secondLoop, this);
       network.listen(PeerChannel.SEQUENCER, transport.getMainLoop(), this);
       network.listen(PeerChannel.CHUNKS, transport.getMainLoop(), this);
+      network.listen(PeerChannel.RESULT_CHUNKS, transport.getMainLoop(), this);
       network.listen(PeerChannel.BACKUP, transport.getMainLoop(), this);
       network.listen(PeerChannel.EXCHANGE, thread, this);
       transport.bind(
