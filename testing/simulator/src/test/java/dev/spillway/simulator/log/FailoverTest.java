@@ -122,7 +122,10 @@ class FailoverTest {
     for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
       if (nodeId != run.observer.getNodeId()) {
         run.cluster.await(run.cluster.logs.get(nodeId).shutDown());
-        assertThat(run.observer.getLeaderId()).isNotEqualTo(nodeId);
+        // The successor's announcement can still be on its way to the other nodes.
+        int leaderId = run.cluster.logs.get(nodeId).getLeaderId();
+        assertThat(leaderId).isNotIn(nodeId, -1);
+        assertThat(run.cluster.logs.get(leaderId).getLeaderId()).isEqualTo(leaderId);
         run.cluster.kill(nodeId);
         run.cluster.start(nodeId);
         run.cluster.waitUntilReady();
