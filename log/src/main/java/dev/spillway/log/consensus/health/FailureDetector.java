@@ -113,12 +113,16 @@ public final class FailureDetector {
     return getRunningMillis() - lastTrustMillis;
   }
 
-  /** Hands the last leader's silence to its successor's sessions, once. */
+  /**
+   * Hands the last leader's silence to its successor's sessions, once. One that caused the election
+   * counts twice, because a majority has confirmed it. With the default timeouts, that node's work
+   * then moves at the successor's first tick, unless the node answers before.
+   */
   public void transferSilence(NodeSessions sessions) {
     if (leaderId >= 0) {
-      sessions
-          .get(leaderId)
-          .inheritSilence(Math.min(getRunningMillis() - lastAppendMillis, getTimeoutMillis()));
+      long silenceMillis = getRunningMillis() - lastAppendMillis;
+      long timeoutMillis = getTimeoutMillis();
+      sessions.get(leaderId).inheritSilence(silenceMillis < timeoutMillis ? silenceMillis : 2 * timeoutMillis);
       leaderId = -1;
     }
   }
