@@ -34,8 +34,9 @@ public final class NodeHealth {
   private static final long INPUT_STEP_MILLIS = 1_000;
 
   private final SlownessDetector roundTrip;
-  private final SlownessDetector input;
-  private final SlownessDetector stalls;
+
+  /** Late input and late timers share a detector, because a starved node shows either first. */
+  private final SlownessDetector capacity;
 
   /** Consecutive falls of the step are one loss of work. */
   private final RecentEvents workLosses;
@@ -54,8 +55,7 @@ public final class NodeHealth {
   public NodeHealth(Clock clock, long timeoutMillis, int step, boolean isSlow) {
     this.step = step;
     roundTrip = new SlownessDetector(timeoutMillis, isSlow);
-    input = new SlownessDetector(timeoutMillis, false);
-    stalls = new SlownessDetector(timeoutMillis, isSlow);
+    capacity = new SlownessDetector(timeoutMillis, isSlow);
     workLosses = new RecentEvents(clock, RELAPSE_MEMORY_MILLIS);
     healthyMillis = isSlow ? 0 : MAX_RECOVERY_MILLIS;
   }
@@ -66,26 +66,26 @@ public final class NodeHealth {
     recordStep(currentStep, elapsedMillis);
     long stallExcess = sample.stallPercent() - limits.stallPercent();
     long maxStallExcess = step == Member.WARM_STEP ? 0 : -STALL_PERCENT_PER_STEP;
-    boolean isStalling = stalls.record(stallExcess > maxStallExcess, elapsedMillis);
-    boolean isInputLate =
-        input.record(sample.inputDelayMillis() > limits.inputDelayMillis(), elapsedMillis);
+    boolean areTimersLate = stallExcess > maxStallExcess;
+    boolean isInputLate = sample.inputDelayMillis() > limits.inputDelayMillis();
+    boolean lacksCapacity = capacity.record(areTimersLate || isInputLate, elapsedMillis);
     boolean isRoundTripLong =
         roundTrip.record(sample.roundTripMillis() > limits.roundTripMillis(), elapsedMillis);
 
     long limit = isRoundTripLong ? 0 : Member.WARM_STEP;
-    if (isStalling && stallExcess > 0) {
+    if (lacksCapacity && stallExcess > 0) {
       limit =
           Math.min(limit, Member.ALL_PARTITIONS_STEP - 1 - stallExcess / STALL_PERCENT_PER_STEP);
     }
-    if (isInputLate && millisSinceFall >= INPUT_STEP_MILLIS) {
+    if (lacksCapacity && isInputLate && millisSinceFall >= INPUT_STEP_MILLIS) {
       limit = Math.min(limit, step - 1);
     }
-    boolean isSlow = isStalling || isInputLate || isRoundTripLong;
+    boolean isSlow = lacksCapacity || isRoundTripLong;
     maxStep = isSlow ? Math.clamp(limit, 0, maxStep) : Member.WARM_STEP;
     healthyMillis = isSlow ? 0 : healthyMillis + elapsedMillis;
     peakStallPercent =
         Math.max(
-            isStalling ? (double) sample.stallPercent() : 0,
+            lacksCapacity && areTimersLate ? (double) sample.stallPercent() : 0,
             peakStallPercent * Math.exp(-elapsedMillis / PEAK_MEMORY_MILLIS));
   }
 
