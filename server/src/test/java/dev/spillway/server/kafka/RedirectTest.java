@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How producers learn that a partition has another leader. */
 @Timeout(60)
@@ -39,10 +40,10 @@ class RedirectTest {
 
   @Test
   void producerFollowsAMovedPartitionWithTheSameBatch() throws Exception {
-    cluster.setRampStep(1, 0);
+    cluster.setLive(1, false);
     try (var producer = cluster.createProducer(Map.of())) {
       producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
-      cluster.setRampStep(1, Member.WARM_STEP);
+      cluster.setLive(1, true);
       while (cluster.appends.getLast().nodeId() != 1) {
         producer.send(new ProducerRecord<>(TABLE, 1, null, "{}")).get();
       }
@@ -99,15 +100,17 @@ class RedirectTest {
     assertThat(cluster.appends).isEmpty();
   }
 
-  @Test
-  void healthyNodeBrieflyRedirectsTheJavaClientWhenAnotherBecomesSilent() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {Member.SILENT_STEP, 0, 3})
+  void healthyNodeBrieflyRedirectsTheJavaClientWhenAnotherLosesPartitions(int step)
+      throws IOException {
     MemoryRecords batch = createBatch(0, 0, 1, "a");
     assertThat(sendBatches(JAVA_CLIENT, batch)).containsExactly(Errors.NONE);
 
     int requestCount = 1;
     do {
       cluster.setRampStep(1, Member.WARM_STEP);
-      cluster.setRampStep(1, Member.SILENT_STEP);
+      cluster.setRampStep(1, step);
       assertThat(sendBatches("librdkafka", batch)).containsExactly(Errors.NONE);
       requestCount += 2;
     } while (!sendBatches(JAVA_CLIENT, batch).contains(Errors.NOT_LEADER_OR_FOLLOWER));

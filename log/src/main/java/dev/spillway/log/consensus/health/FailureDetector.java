@@ -122,7 +122,9 @@ public final class FailureDetector {
     if (leaderId >= 0) {
       long silenceMillis = getRunningMillis() - lastAppendMillis;
       long timeoutMillis = getTimeoutMillis();
-      sessions.get(leaderId).inheritSilence(silenceMillis < timeoutMillis ? silenceMillis : 2 * timeoutMillis);
+      sessions
+          .get(leaderId)
+          .inheritSilence(silenceMillis < timeoutMillis ? silenceMillis : 2 * timeoutMillis);
       leaderId = -1;
     }
   }

@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * clients.
  *
  * @param epochSinceNanos the {@link System#nanoTime} at which this membership was first seen
- * @param lastSilenceNanos that time for the latest membership in which the leader of a partition
- *     had become silent
+ * @param lastWorkLossNanos that time for the latest membership in which a live node had lost
+ *     partitions
  */
 public record ClusterMetadata(
     ClusterView view,
     Map<String, Topic> topics,
     long epochSinceNanos,
-    OptionalLong lastSilenceNanos) {
+    OptionalLong lastWorkLossNanos) {
   ClusterMetadata(ClusterView view, long nowNanos) {
     this(view, Topic.indexByName(view), nowNanos, OptionalLong.empty());
   }
@@ -31,16 +31,21 @@ public record ClusterMetadata(
   /** Returns the metadata of {@code nextView}, which this node first sees at {@code nowNanos}. */
   ClusterMetadata withView(ClusterView nextView, long nowNanos) {
     Membership next = nextView.membership();
-    boolean hasNewSilence =
-        view.membership().getLiveMembers().stream()
-            .filter(Member::hasWork)
-            .flatMap(member -> next.findByNodeId(member.nodeId()).stream())
-            .anyMatch(Member::isSilent);
+    boolean isWorkLost =
+        view.membership().getLiveMembers().stream().anyMatch(old -> hasLostPartitions(old, next));
     return new ClusterMetadata(
         nextView,
         Topic.indexByName(nextView),
         next.getEpoch() == view.membership().getEpoch() ? epochSinceNanos : nowNanos,
-        hasNewSilence ? OptionalLong.of(nowNanos) : lastSilenceNanos);
+        isWorkLost ? OptionalLong.of(nowNanos) : lastWorkLossNanos);
+  }
+
+  private static boolean hasLostPartitions(Member old, Membership next) {
+    int oldStep = Math.min(old.rampStep(), Member.ALL_PARTITIONS_STEP);
+    return old.hasWork()
+        && next.findByIncarnation(old.incarnation())
+            .filter(member -> member.rampStep() < oldStep)
+            .isPresent();
   }
 
   public @Nullable Topic findTopic(String name) {

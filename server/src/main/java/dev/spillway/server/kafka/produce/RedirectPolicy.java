@@ -8,6 +8,8 @@ import dev.spillway.server.kafka.wire.ClientSession;
 import io.netty.util.Attribute;
 import io.netty.util.AttributeKey;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Decides which batches are answered with {@code NOT_LEADER_OR_FOLLOWER}. Any node can store any
@@ -31,10 +33,10 @@ final class RedirectPolicy {
   private static final Duration REDIRECT_DELAY = Duration.ofMillis(250);
 
   /**
-   * A silent node cannot redirect, so for this long the others do. Otherwise each producer would
-   * learn of it from a request timeout. A busy producer sends several batches in this time.
+   * A slow node redirects late and a silent one never, so for this long after one has lost
+   * partitions, the healthy nodes redirect too. A busy producer sends several batches in this time.
    */
-  private static final Duration SILENCE_NOTICE_TIME = Duration.ofMillis(100);
+  private static final Duration NOTICE_TIME = Duration.ofMillis(100);
 
   private static final Duration JAVA_REDIRECT_INTERVAL = Duration.ofSeconds(1);
 
@@ -56,7 +58,7 @@ final class RedirectPolicy {
     }
     // The retry of any other batch could be stored twice, or be answered without its offset.
     boolean isRetryDuplicate = batch.key().kind() == ProducerKey.Kind.KAFKA;
-    boolean isNeeded = hasMoved || (isRetryDuplicate && isSilenceRecent(metadata, nowNanos));
+    boolean isNeeded = hasMoved || (isRetryDuplicate && isNoticeDue(metadata, nowNanos));
     if (!isNeeded || !tryRecordRedirect(session, nowNanos)) {
       return Redirect.NONE;
     }
@@ -67,17 +69,18 @@ final class RedirectPolicy {
     // A node without work is slow or leaving, and no other node redirects to it.
     return !metadata.isLocal(metadata.getTableLeader(partition))
         && (nowNanos - metadata.epochSinceNanos() > REDIRECT_DELAY.toNanos()
-            || metadata
-                .view()
-                .membership()
-                .findByNodeId(metadata.view().nodeId())
-                .filter(Member::hasWork)
-                .isEmpty());
+            || findLocalMember(metadata).filter(Member::hasWork).isEmpty());
   }
 
-  private static boolean isSilenceRecent(ClusterMetadata metadata, long nowNanos) {
-    return metadata.lastSilenceNanos().isPresent()
-        && nowNanos - metadata.lastSilenceNanos().getAsLong() <= SILENCE_NOTICE_TIME.toNanos();
+  private static boolean isNoticeDue(ClusterMetadata metadata, long nowNanos) {
+    OptionalLong lossNanos = metadata.lastWorkLossNanos();
+    return lossNanos.isPresent()
+        && nowNanos - lossNanos.getAsLong() <= NOTICE_TIME.toNanos()
+        && findLocalMember(metadata).filter(Member::isWarm).isPresent();
+  }
+
+  private static Optional<Member> findLocalMember(ClusterMetadata metadata) {
+    return metadata.view().membership().findByNodeId(metadata.view().nodeId());
   }
 
   private static boolean tryRecordRedirect(ClientSession session, long nowNanos) {
