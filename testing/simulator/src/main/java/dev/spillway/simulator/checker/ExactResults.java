@@ -81,7 +81,9 @@ final class ExactResults implements Checker {
                             || !failures.contains(Map.entry(window.outputName(), event.amount())))
                 .toList();
         List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), counted);
-        if (entry.getValue().size() < window.parts().size() && isDropped(window)) {
+        checkEqual(window, "row count", window.getRowCount(), (long) expectedRows.size());
+        if (entry.getValue().size() < window.parts().size()
+            && (isDropped(window) || isAfterInput(window))) {
           expectedRows = expectedRows.stream().filter(rows::contains).toList();
         }
         checkEqual(window, "rows", rows, expectedRows);
@@ -125,6 +127,11 @@ final class ExactResults implements Checker {
   /** A view can be dropped while a subscriber has read only some partitions of a window. */
   private boolean isDropped(PublishedWindows window) {
     return schema.getCatalog().findView(window.outputId()).isEmpty();
+  }
+
+  /** Long windows have rows after the last event, and a run can end while one is being read. */
+  private boolean isAfterInput(PublishedWindows window) {
+    return batchesByArrival.ceilingKey(window.startMillis()) == null;
   }
 
   /** Returns the events in the order of their arrival time, partition and offset. */
