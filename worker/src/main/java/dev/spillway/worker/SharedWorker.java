@@ -42,7 +42,7 @@ final class SharedWorker {
   private boolean hasBorrowerThreads;
 
   /** Without a session, no node accepts the worker and it must exit. */
-  private record Delivery(@Nullable WorkerSession session, RouterMessage message) {}
+  private record Delivery(@Nullable WorkerSession session, RouterMessage message, long arrivalNanos) {}
 
   SharedWorker(long workerId, NodeSelector selector, Watchdog watchdog) {
     this.workerId = workerId;
@@ -59,12 +59,9 @@ final class SharedWorker {
       if (session == null) {
         return;
       }
-      watchdog.deliverMessage(session, delivery.message());
+      watchdog.deliverMessage(session, delivery.message(), delivery.arrivalNanos());
       if (session.isFinished()) {
         return;
-      }
-      if (delivery.message() instanceof RouterMessage.RunTask) {
-        lease.recordUse(System.nanoTime());
       }
       hasPlan |= session.hasPlan();
     }
@@ -117,7 +114,7 @@ final class SharedWorker {
         }
       }
     } finally {
-      inbox.add(new Delivery(null, new RouterMessage.Retire()));
+      inbox.add(new Delivery(null, new RouterMessage.Retire(), 0));
     }
   }
 
@@ -140,7 +137,7 @@ final class SharedWorker {
     try (BlockingConnection socket = WorkerMain.connect(node)) {
       socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
       SocketConnection router = new SocketConnection(socket);
-      WorkerSession session = watchdog.createSession(new Hello(workerId, role), router);
+      WorkerSession session = watchdog.createSession(new Hello(workerId, role), lease, router);
       session.start();
       if (role == ExecutorRole.OWNED) {
         selector.setOwnerConnection(router);
@@ -151,10 +148,9 @@ final class SharedWorker {
           selector.forgetFailures();
         }
         RouterMessage message = RouterMessage.decode(bytes);
-        if (message instanceof RouterMessage.RequestLease) {
-          lease.request(router);
-        }
-        inbox.add(new Delivery(session, message));
+        long arrivalNanos = System.nanoTime();
+        lease.recordArrival(router, message, arrivalNanos);
+        inbox.add(new Delivery(session, message, arrivalNanos));
       }
     }
   }

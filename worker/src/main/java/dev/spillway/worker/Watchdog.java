@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The watchdog therefore counts CPU time and its own checks, never elapsed time, and subtracts the
  * wait for a core.
  */
-final class Watchdog {
+final class Watchdog implements TaskClock {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   /** Counted from the first step, because smaller tasks would repeat the decompression. */
@@ -65,19 +65,19 @@ final class Watchdog {
   }
 
   /** Creates a session whose messages the watched thread handles. Thread-safe. */
-  WorkerSession createSession(WorkerMessage.Hello hello, Connection router) {
+  WorkerSession createSession(WorkerMessage.Hello hello, WorkerLease lease, Connection router) {
     return new WorkerSession(
         hello,
         udfs,
         // The first class that a JVM generates takes tens of milliseconds.
         task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
-        threads::getCurrentThreadCpuTime,
-        this::getWaitNanos,
+        this,
+        lease,
         router);
   }
 
   /** Passes {@code message} to {@code receiver} on the watched thread. */
-  void deliverMessage(WorkerSession receiver, RouterMessage message) {
+  void deliverMessage(WorkerSession receiver, RouterMessage message, long arrivalNanos) {
     session = receiver;
     if (message instanceof RouterMessage.LoadPlan request && request.plan().callsUdf()) {
       // A starting worker must not wait for this.
@@ -88,7 +88,7 @@ final class Watchdog {
             ? SuspectMonitor.start(receiver)
             : null;
     try {
-      receiver.handleMessage(message);
+      receiver.handleMessage(message, arrivalNanos);
     } finally {
       if (monitor != null) {
         monitor.stop();
@@ -96,7 +96,18 @@ final class Watchdog {
     }
   }
 
-  private long getWaitNanos() {
+  @Override
+  public long getMonotonicNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return threads.getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public long getWaitNanos() {
     long waitedMillis = threads.getThreadInfo(taskThread.threadId()).getWaitedTime();
     return MILLISECONDS.toNanos(waitedMillis) + nativeWaitNanos.get();
   }

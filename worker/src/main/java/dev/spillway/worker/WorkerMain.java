@@ -88,11 +88,11 @@ public final class WorkerMain {
     try (BlockingConnection socket = connect(node)) {
       WorkerSession session =
           watchdog.createSession(
-              new Hello(workerId, ExecutorRole.RESIDENT), new SocketConnection(socket));
+              new Hello(workerId, ExecutorRole.RESIDENT), new WorkerLease(), new SocketConnection(socket));
       session.start();
       ByteBuffer message;
       while (!session.isFinished() && (message = socket.receive()) != null) {
-        watchdog.deliverMessage(session, RouterMessage.decode(message));
+        watchdog.deliverMessage(session, RouterMessage.decode(message), System.nanoTime());
       }
     } catch (IOException e) {
       System.err.println("Executor " + workerId + " has no connection to " + node + ": " + e);

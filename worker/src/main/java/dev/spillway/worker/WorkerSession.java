@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
@@ -30,7 +31,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +51,8 @@ public final class WorkerSession implements ConnectionListener {
   private final Hello hello;
   private final UdfLoader udfs;
   private final Executor compilerThread;
-  private final LongSupplier cpuNanos;
-  private final LongSupplier waitNanos;
+  private final TaskClock clock;
+  private final WorkerLease lease;
   private final Connection router;
   private final CompiledPlans plans = new CompiledPlans(this::compilePlan);
   private volatile @Nullable Evaluation evaluation;
@@ -97,19 +97,18 @@ public final class WorkerSession implements ConnectionListener {
     }
   }
 
-  /** {@code cpuNanos} and {@code waitNanos} return the cumulative times of the task thread. */
   public WorkerSession(
       Hello hello,
       UdfLoader udfs,
       Executor compilerThread,
-      LongSupplier cpuNanos,
-      LongSupplier waitNanos,
+      TaskClock clock,
+      WorkerLease lease,
       Connection router) {
     this.hello = hello;
     this.udfs = udfs;
     this.compilerThread = compilerThread;
-    this.cpuNanos = cpuNanos;
-    this.waitNanos = waitNanos;
+    this.clock = clock;
+    this.lease = lease;
     this.router = router;
   }
 
@@ -124,7 +123,7 @@ public final class WorkerSession implements ConnectionListener {
 
   @Override
   public void onMessage(ByteBuffer bytes) {
-    handleMessage(RouterMessage.decode(bytes));
+    handleMessage(RouterMessage.decode(bytes), clock.getMonotonicNanos());
   }
 
   /** Returns whether {@code task} tests one record that may have ended an executor. */
@@ -140,14 +139,15 @@ public final class WorkerSession implements ConnectionListener {
     return !plans.isEmpty();
   }
 
-  void handleMessage(RouterMessage message) {
+  /** Handles a message that has waited since {@code arrivalNanos}. */
+  public void handleMessage(RouterMessage message, long arrivalNanos) {
     if (isFinished || isClosed) {
       return;
     }
     // A pattern switch would bootstrap method handles, which delays the first task.
 
     if (message instanceof RunTask task) {
-      runTask(task);
+      runTask(task, arrivalNanos);
     } else if (message instanceof LoadPlan request) {
       loadPlan(request);
     } else if (message instanceof DropPlan request) {
@@ -215,7 +215,7 @@ public final class WorkerSession implements ConnectionListener {
   private ByteBuffer evaluate(
       TaskExecutor executor, RouterMessage message, List<BatchRange> ranges) {
     executor.getProgress().reset();
-    executor.setCpuClock(cpuNanos);
+    executor.setCpuClock(clock::getCpuNanos);
     Evaluation running = new Evaluation(message, executor.getProgress());
     running.progress.setObserver(
         message instanceof RunTask task && isSuspect(task)
@@ -232,7 +232,7 @@ public final class WorkerSession implements ConnectionListener {
   }
 
   private long getCostNanos() {
-    return cpuNanos.getAsLong() + waitNanos.getAsLong();
+    return clock.getCpuNanos() + clock.getWaitNanos();
   }
 
   private TaskExecutor compilePlan(TablePlan plan) {
@@ -282,7 +282,7 @@ public final class WorkerSession implements ConnectionListener {
     return lowestNanos;
   }
 
-  private void runTask(RunTask task) {
+  private void runTask(RunTask task, long arrivalNanos) {
     TaskExecutor executor = plans.findExecutor(task.planId());
     if (executor == null) {
       throw new FormatException("task " + task.taskId() + " uses unknown plan " + task.planId());
@@ -290,8 +290,9 @@ public final class WorkerSession implements ConnectionListener {
     if (task.isIsolated()) {
       send(new TaskStarted(task.taskId(), EvaluationProgress.NO_VIEW, EvaluationProgress.NO_CALL));
     }
-    long startCpuNanos = cpuNanos.getAsLong();
-    long startWaitNanos = waitNanos.getAsLong();
+    long startNanos = clock.getMonotonicNanos();
+    long startCpuNanos = clock.getCpuNanos();
+    long startWaitNanos = clock.getWaitNanos();
     ByteBuffer partial;
     try {
       partial = evaluate(executor, task, task.ranges());
@@ -300,18 +301,25 @@ public final class WorkerSession implements ConnectionListener {
       finish();
       return;
     }
-    long taskWaitNanos = waitNanos.getAsLong() - startWaitNanos;
-    long costNanos = cpuNanos.getAsLong() - startCpuNanos + taskWaitNanos;
+    long taskWaitNanos = clock.getWaitNanos() - startWaitNanos;
+    long costNanos = clock.getCpuNanos() - startCpuNanos + taskWaitNanos;
+    long endNanos = clock.getMonotonicNanos();
+    TaskTimes times =
+        new TaskTimes(
+            startNanos - arrivalNanos,
+            endNanos - startNanos,
+            costNanos,
+            taskWaitNanos,
+            executor.getRereadNanos());
+    lease.recordTask(times, endNanos);
     EvaluationProgress progress = executor.getProgress();
     long abortedStepCount =
         progress.isAborted() && !partial.hasRemaining() ? progress.getStepCount() : 0;
     send(
         new TaskCompleted(
             task.taskId(),
-            costNanos,
-            taskWaitNanos,
+            times,
             abortedStepCount,
-            executor.getRereadNanos(),
             executor.getOversizedViewIds(),
             partial));
   }

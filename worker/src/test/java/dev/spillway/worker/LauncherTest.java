@@ -43,11 +43,11 @@ class LauncherTest {
   void refusesWorkersBeyondItsLimitAndFreesTheSlotOfAKilledOne() throws Exception {
     Peer link = startLauncher(1, 0);
     link.connection.send(new LauncherRequest.Launch(List.of(1L, 2L)).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(2L), "a"));
+    assertNextEndedWorker(link, 2L, 1, 0);
     Peer worker = node.awaitWorker();
     assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L), "a"));
+    assertNextEndedWorker(link, 1L, 1, 1);
     worker.awaitClose();
   }
 
@@ -56,7 +56,7 @@ class LauncherTest {
     Peer link = startLauncher(1, 600_000);
     link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
     link.connection.send(new LauncherRequest.Kill(1).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 1, List.of(1L), "a"));
+    assertNextEndedWorker(link, 1L, 1, 1);
   }
 
   @Test
@@ -98,7 +98,7 @@ class LauncherTest {
       }
       link.connection.send(new LauncherRequest.Kill(9).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());
-      assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(1, 0, List.of(10L), "a"));
+      assertNextEndedWorker(link, 10L, 1, 0);
     }
   }
 
@@ -135,7 +135,7 @@ class LauncherTest {
   private void assertLaunchFails() throws Exception {
     Peer link = startLauncher(500, 0);
     link.connection.send(new LauncherRequest.Launch(List.of(1L)).encode());
-    assertThat(awaitEndedWorkers(link)).isEqualTo(new LauncherReport(500, 500, List.of(1L), "a"));
+    assertNextEndedWorker(link, 1L, 500, 500);
   }
 
   private Peer startLauncher(int maxWorkers, long delayMillis)
@@ -154,6 +154,14 @@ class LauncherTest {
     return RunningWorkers.isRunningWorkers(message)
         ? receiveReport(link)
         : LauncherReport.decode(message);
+  }
+
+  private static void assertNextEndedWorker(
+      Peer link, long workerId, int coreCount, int freeSlotCount) throws InterruptedException {
+    LauncherReport report = awaitEndedWorkers(link);
+    assertThat(report)
+        .isEqualTo(
+            new LauncherReport(report.launcherId(), coreCount, freeSlotCount, List.of(workerId), "a"));
   }
 
   private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.worker.protocol.TaskTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.FormatException;
@@ -38,12 +39,12 @@ public final class ProtocolFuzzTest {
             join(new WorkerMessage.Hello(7, ExecutorRole.RESIDENT).encode()),
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
             join(
-                new WorkerMessage.TaskCompleted(1, 2, 1, 0, 1, List.of(1), ByteBuffer.allocate(4))
+                new WorkerMessage.TaskCompleted(1, new TaskTimes(1, 3, 2, 1, 1), 0, List.of(1), ByteBuffer.allocate(4))
                     .encode()),
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
-            join(new LauncherReport(2, 3, List.of(1L, 2L), "a").encode()));
+            join(new LauncherReport(1, 2, 3, List.of(1L, 2L), "a").encode()));
     Path corpus = Files.createDirectories(Path.of("target/corpus/ProtocolFuzzTest"));
     Random random = new Random(1);
     for (int index = 0; index < seeds.size(); index++) {

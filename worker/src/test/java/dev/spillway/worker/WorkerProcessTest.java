@@ -133,7 +133,7 @@ class WorkerProcessTest {
     TaskCompleted aborted = (TaskCompleted) worker.receiveWorkerMessage();
     assertThat(aborted.partial().remaining()).isZero();
     assertThat(aborted.abortedStepCount()).isBetween(1L, 99L);
-    assertThat(aborted.waitNanos()).isGreaterThan(500_000_000);
+    assertThat(aborted.times().waitNanos()).isGreaterThan(500_000_000);
     assertThat(Partials.readRecordCount(((TaskCompleted) worker.receiveWorkerMessage()).partial()))
         .isOne();
   }
@@ -148,12 +148,12 @@ class WorkerProcessTest {
       owner.receiveWorkerMessage();
       Peer borrower = otherNode.awaitWorker();
       assertThat(borrower.receiveWorkerMessage()).isEqualTo(new Hello(5, ExecutorRole.BORROWED));
-      borrower.connection.send(new RouterMessage.RequestLease().encode());
+      borrower.connection.send(new RouterMessage.RequestLease(0).encode());
 
-      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false));
-      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true));
-      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false));
-      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true));
+      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false, 100));
+      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true, 100));
+      assertThat(borrower.receiveWorkerMessage()).isEqualTo(new LeaseChanged(false, 100));
+      assertThat(owner.receiveWorkerMessage()).isEqualTo(new LeaseChanged(true, 100));
     }
   }
 

@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Speculator {
   /**
-   * A chunk that is sealed earlier than this before the end is finished in time after its commit.
+   * While speculation begins, the earlier chunks still commit, so the executors get twice the input
+   * for the duration of a commit. This lead leaves busy executors the time to absorb that.
    */
-  private static final long LEAD_MILLIS = 70;
+  private static final long LEAD_MILLIS = 200;
 
   private final JobRunner runner;
   private final DataflowMetrics metrics;

@@ -20,6 +20,11 @@ final class Attempt {
   /** The size of a partial above which the executor declines the task. */
   final int maxPartialBytes;
 
+  long sendNanos;
+
+  /** The time of sending, plus the predicted wait for another router's task. */
+  long earliestStartNanos;
+
   /** Whether the executor has confirmed the start, which only isolated attempts ask for. */
   boolean isStarted;
 

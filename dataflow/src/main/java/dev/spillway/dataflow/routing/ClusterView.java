@@ -17,7 +17,7 @@ interface ClusterView {
   /** Returns this node's incarnation, or 0 while it is not registered. */
   int getIncarnation();
 
-  /** Returns the time of the latest sequencer entry. */
+  /** Estimates the sequencer's current time. */
   long getTimeMillis();
 
   Catalog getCatalog();

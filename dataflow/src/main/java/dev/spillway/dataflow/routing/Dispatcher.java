@@ -43,6 +43,7 @@ final class Dispatcher {
   private final Clock clock;
   private final Scheduler mainLoop;
   private final ExecutorPool pool;
+  private final WorkerBorrower borrower;
   private final RouterMetrics metrics;
   private final HedgePolicy hedges = new HedgePolicy();
   private boolean isDispatchScheduled;
@@ -66,7 +67,8 @@ final class Dispatcher {
     this.metrics = metrics;
     reservations = new ResidentReservations(pool);
     assignments = new PoolAssignments(pool, reservations);
-    selector = new ExecutorSelector(pool, reservations, assignments);
+    borrower = new WorkerBorrower(pool);
+    selector = new ExecutorSelector(pool, reservations, assignments, borrower);
     jobs = new JobQueue(clock, this::scheduleDispatch);
     poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
   }
@@ -104,11 +106,6 @@ final class Dispatcher {
   void validateResult(RemoteExecutor executor, TaskCompleted result) {
     Attempt attempt = executor.getCurrentAttempt(result.taskId());
     Task task = attempt.task;
-    if (result.waitNanos() < 0 || result.costNanos() < result.waitNanos()) {
-      throw new FormatException(
-          "task %d took %d ns, of which it waited %d"
-              .formatted(task.id, result.costNanos(), result.waitNanos()));
-    }
     if (!isDeclined(attempt, result)) {
       cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
     }
@@ -127,11 +124,8 @@ final class Dispatcher {
     Task task = attempt.task;
     long busyNanos = executor.getBusyNanos(nowNanos);
     recordCost(executor, attempt, result);
-    pool.recordAttempt(
-        executor,
-        executor.finishAttempt(result.costNanos(), nowNanos),
-        result.costNanos(),
-        result.waitNanos());
+    pool.recordAttempt(executor, attempt, result.times(), nowNanos);
+    executor.finishAttempt(result, nowNanos);
     task.runningAttemptCount--;
     if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
       task.ledger.confirmCounts();
@@ -141,7 +135,7 @@ final class Dispatcher {
       handleDecline(attempt, result, nowNanos);
     }
     boolean isAccepted = !isDeclined && task.ledger.cover(task);
-    metrics.recordAttempt(executor, attempt, isAccepted, result.costNanos(), busyNanos);
+    metrics.recordAttempt(executor, attempt, isAccepted, result.times().costNanos(), busyNanos);
     scheduleDispatch();
     if (isAccepted) {
       PlanStall stall = task.ledger.plan.getStall();
@@ -203,17 +197,17 @@ final class Dispatcher {
   private static void recordCost(RemoteExecutor executor, Attempt attempt, TaskCompleted result) {
     RoutedPlan plan = attempt.task.ledger.plan;
     // A cold worker would inflate the estimate, and with it the number of launches.
-    if (result.costNanos() == 0
+    if (result.times().costNanos() == 0
         || ((executor.isCold() || executor.role == ExecutorRole.BORROWED) && !plan.isSlow())) {
       return;
     }
     if (result.abortedStepCount() > 0) {
-      plan.recordAbortedTask(result.costNanos(), result.abortedStepCount());
+      plan.recordAbortedTask(result.times().costNanos(), result.abortedStepCount());
     } else if (attempt.isSlow && attempt.task.recordCount == 1) {
-      plan.recordSlowRecord(result.costNanos());
+      plan.recordSlowRecord(result.times().costNanos());
     } else {
-      plan.recordTaskCost(result.costNanos(), attempt.task.recordCount);
-      plan.recordDivisibleCost(result.costNanos() - result.rereadNanos(), attempt.task.recordCount);
+      plan.recordTaskCost(result.times().costNanos(), attempt.task.recordCount);
+      plan.recordDivisibleCost(result.times().costNanos() - result.times().rereadNanos(), attempt.task.recordCount);
     }
   }
 
@@ -232,12 +226,23 @@ final class Dispatcher {
         && !attempt.task.isQueued
         && hedges.tryHedge(
             attempt.task,
-            executor.getBusyNanos(nowNanos),
-            current.expectedNanos * pool.getTypicalSlowdown(),
+            executor.predictResultNanos(attempt, nowNanos),
+            () -> selector.predictCopyNanos(attempt.task, estimateWaitingNanos(attempt.task.ledger), nowNanos),
             cluster.getTimeMillis())) {
       attempt.isReplaced = true;
       enqueue(attempt.task, true);
     }
+  }
+
+  /** Returns the cost of the input that waits for an executor and is due with {@code ledger}. */
+  private long estimateWaitingNanos(Ledger ledger) {
+    long nanos = 0;
+    for (Ledger other : jobs.getLedgers()) {
+      if (other.endMillis <= ledger.endMillis && other.plan.equals(ledger.plan)) {
+        nanos += other.estimateWaitingNanos();
+      }
+    }
+    return nanos;
   }
 
   private void enqueue(Task task, boolean isHedge) {
@@ -307,19 +312,20 @@ final class Dispatcher {
 
   /** Asks for more executors if tasks remain that none could take. */
   private void requestLeases(long nowNanos) {
-    long waitingCount = 0;
-    long borrowingCount = 0;
+    long totalCount = 0;
+    long inputMillis = Long.MAX_VALUE;
     for (Ledger ledger : jobs.getLedgers()) {
       long taskCount = waitsForExecutor(ledger) ? ledger.queuedTasks.size() : 0;
       if (canCutTask(ledger) && getNextRecordCount(ledger) > 0) {
         taskCount += TaskSizing.estimateTaskCount(ledger);
       }
-      waitingCount += ledger.plan.isBlocked() ? 0 : taskCount;
-      borrowingCount += ledger.plan.isSlow() || !assignments.canBorrow(ledger.plan) ? 0 : taskCount;
+      if (taskCount > 0 && !ledger.plan.isSlow() && assignments.canBorrow(ledger.plan)) {
+        totalCount += taskCount;
+        inputMillis = Math.min(inputMillis, ledger.getOldestWaitingMillis());
+      }
     }
-    if (waitingCount > 0) {
-      pool.recallWorkers(nowNanos);
-      pool.borrowWorkers(borrowingCount, nowNanos);
+    if (totalCount > 0) {
+      borrower.requestLeases(totalCount, inputMillis, nowNanos);
     }
   }
 
@@ -464,9 +470,6 @@ final class Dispatcher {
     plan.recentServiceNanos += (double) attempt.expectedNanos;
     if (attempt.isHedge) {
       metrics.hedges.inc();
-    }
-    if (executor.role != ExecutorRole.OWNED || !executor.isIdle()) {
-      pool.recallWorkers(nowNanos);
     }
     RunTask message =
         new RunTask(

@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.worker.protocol.TaskTimes;
+import dev.spillway.transport.Connection;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -7,23 +9,19 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** The connected executors, their recent speed, and the leases of the workers among them. */
+/** The connected executors and their recent speed. */
 final class ExecutorPool {
-  private static final double SLOWDOWN_SAMPLE_WEIGHT = 0.03;
   private static final double UTILIZATION_MEMORY_SECONDS = 0.5;
-
-  /** An idle worker has answered a lease request by then, so another is asked. */
-  private static final long LEASE_ANSWER_NANOS = 5 * MILLISECOND;
 
   /** Bounds the workers per core of a plan whose UDFs mostly wait. */
   private static final double MIN_CPU_SHARE = 0.25;
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
-  private int leaseRequestIndex;
+  private final RoundTripEstimate workerRoundTrip = new RoundTripEstimate();
   private double recentCostNanos;
   private double recentWaitNanos;
 
-  private double typicalSlowdown = 1;
+  private double recentExpectedNanos;
   private double recentWorkerCpuNanos;
   private double recentWorkerNanos;
 
@@ -32,8 +30,11 @@ final class ExecutorPool {
     return Collections.unmodifiableList(executors);
   }
 
-  void add(RemoteExecutor executor) {
-    executors.add(executor);
+  RemoteExecutor add(long workerId, ExecutorRole role, Connection connection, long nowNanos) {
+    RoundTripEstimate roundTrip =
+        role == ExecutorRole.RESIDENT ? new RoundTripEstimate() : workerRoundTrip;
+    executors.add(new RemoteExecutor(workerId, role, connection, roundTrip, nowNanos));
+    return executors.getLast();
   }
 
   boolean remove(RemoteExecutor executor) {
@@ -69,9 +70,9 @@ final class ExecutorPool {
     return usable;
   }
 
-  /** Returns the recent ratio of elapsed time to estimated CPU time, over all executors. */
-  double getTypicalSlowdown() {
-    return Math.max(1, typicalSlowdown);
+  /** Returns the recent ratio of the tasks' CPU time to its estimate, which cold workers raise. */
+  double getCostRatio() {
+    return recentExpectedNanos == 0 ? 1 : recentCostNanos / recentExpectedNanos;
   }
 
   /** Returns the mean slowdown of the executors in {@code role}, or 1 without any. */
@@ -90,13 +91,15 @@ final class ExecutorPool {
         : 1 / Math.max(MIN_CPU_SHARE, 1 - recentWaitNanos / recentCostNanos);
   }
 
-  void recordAttempt(RemoteExecutor executor, double slowdown, long costNanos, long waitNanos) {
-    // Cold workers would postpone the hedges of their own tasks.
-    typicalSlowdown +=
-        executor.isCold() ? 0 : SLOWDOWN_SAMPLE_WEIGHT * (slowdown - typicalSlowdown);
-    recentWorkerCpuNanos += executor.role == ExecutorRole.OWNED ? (double) costNanos : 0;
-    recentCostNanos += (double) costNanos;
-    recentWaitNanos += (double) waitNanos;
+  void recordAttempt(RemoteExecutor executor, Attempt attempt, TaskTimes times, long nowNanos) {
+    if (!executor.isResident) {
+      workerRoundTrip.addSample(
+          nowNanos - attempt.sendNanos - times.queuedNanos() - times.elapsedNanos());
+    }
+    recentWorkerCpuNanos += executor.role == ExecutorRole.OWNED ? (double) times.costNanos() : 0;
+    recentExpectedNanos += (double) attempt.expectedNanos;
+    recentCostNanos += (double) times.costNanos();
+    recentWaitNanos += (double) times.waitNanos();
   }
 
   /** Ages the measurements of the recent attempts. */
@@ -113,6 +116,7 @@ final class ExecutorPool {
     recentWorkerNanos *= decay;
     recentCostNanos *= decay;
     recentWaitNanos *= decay;
+    recentExpectedNanos *= decay;
   }
 
   /** Returns the share of their recent time that workers spent on tasks, or 1 without workers. */
@@ -122,60 +126,8 @@ final class ExecutorPool {
         : recentWorkerCpuNanos / recentWorkerNanos;
   }
 
-  /** Returns whether another router's worker may be idle. A busy one leaves a request open. */
-  boolean hasWorkerToBorrow(long nowNanos) {
-    for (RemoteExecutor executor : executors) {
-      if (executor.role == ExecutorRole.BORROWED
-          && executor.hasReadyPlan()
-          && !executor.hasLease()
-          && executor.getLeaseWaitNanos(nowNanos) < LEASE_ANSWER_NANOS) {
-        return !hasUnusedWorker();
-      }
-    }
-    return false;
-  }
-
-  /** While this router has a cold worker to spare, the other routers' idle ones are cold too. */
-  private boolean hasUnusedWorker() {
-    for (RemoteExecutor worker : executors) {
-      if (worker.isSurplus
-          && worker.isCold()
-          && worker.isIdle()
-          && worker.hasLease()
-          && worker.hasReadyPlan()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Asks for the leases of this router's own workers that are lent. */
-  void recallWorkers(long nowNanos) {
-    for (RemoteExecutor executor : executors) {
-      if (executor.role == ExecutorRole.OWNED) {
-        executor.requestLease(nowNanos);
-      }
-    }
-  }
-
-  /**
-   * Asks other routers' workers in turn, until {@code taskCount} of them may be about to answer.
-   */
-  void borrowWorkers(long taskCount, long nowNanos) {
-    long missingCount = hasUnusedWorker() ? 0 : taskCount;
-    for (RemoteExecutor executor : executors) {
-      long waitNanos = executor.getLeaseWaitNanos(nowNanos);
-      boolean isAnswerDue = waitNanos >= 0 && waitNanos < LEASE_ANSWER_NANOS;
-      missingCount -= executor.role == ExecutorRole.BORROWED && isAnswerDue ? 1 : 0;
-    }
-    for (int count = 0; count < executors.size() && missingCount > 0; count++) {
-      leaseRequestIndex = (leaseRequestIndex + 1) % executors.size();
-      RemoteExecutor executor = executors.get(leaseRequestIndex);
-      if (executor.role == ExecutorRole.BORROWED
-          && executor.hasReadyPlan()
-          && executor.requestLease(nowNanos)) {
-        missingCount--;
-      }
-    }
+  /** Returns the recent round trip to the workers. */
+  long getRoundTripNanos() {
+    return workerRoundTrip.getNanos();
   }
 }

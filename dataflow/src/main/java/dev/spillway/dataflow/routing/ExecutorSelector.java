@@ -19,12 +19,14 @@ final class ExecutorSelector {
   private final ExecutorPool pool;
   private final ResidentReservations reservations;
   private final PoolAssignments assignments;
+  private final WorkerBorrower borrower;
   private double residentLimitCores = Double.POSITIVE_INFINITY;
 
   private long taskSequence;
 
   ExecutorSelector(
-      ExecutorPool pool, ResidentReservations reservations, PoolAssignments assignments) {
+      ExecutorPool pool, ResidentReservations reservations, PoolAssignments assignments, WorkerBorrower borrower) {
+    this.borrower = borrower;
     this.assignments = assignments;
     this.pool = pool;
     this.reservations = reservations;
@@ -55,37 +57,24 @@ final class ExecutorSelector {
   @Nullable RemoteExecutor selectExecutor(
       Task task, boolean canQueue, long timeMillis, long nowNanos) {
     RoutedPlan plan = task.ledger.plan;
-    List<RemoteExecutor> candidates =
-        listCandidates(plan, task.getIsolationGroup(), task.totalAttemptCount > 0, nowNanos);
-    candidates.removeIf(
-        executor ->
-            executor.isLate(nowNanos)
-                || executor.isRunning(task)
-                || executor.getReadyNanos(nowNanos) < task.minExecutorAgeNanos);
-    // Workers are often killed in groups, and a second loss would make the records suspects.
-    if ((task.failureCount == 1
-            && !task.isIsolated
-            && candidates.stream().anyMatch(executor -> executor.isResident))
-        || (task.prefersResident && hasReadyResident(plan))) {
-      candidates.removeIf(executor -> !executor.isResident);
-    }
+    List<RemoteExecutor> candidates = listCandidates(task, nowNanos);
     long taskNanos = task.estimateNanos();
     double earliestNanos = Double.POSITIVE_INFINITY;
     double cores = 0;
     for (RemoteExecutor executor : candidates) {
-      earliestNanos = Math.min(earliestNanos, executor.predictFinishNanos(taskNanos, nowNanos));
+      earliestNanos = Math.min(earliestNanos, executor.predictNextResultNanos(taskNanos, nowNanos));
       cores += 1 / executor.getSlowdown();
     }
     // The other half of the time is for the tasks that follow, and for wrong predictions.
     double deadlineNanos = (double) (task.ledger.endMillis - timeMillis) * MILLISECOND / 2;
     double slackNanos = TOLERANCE_NANOS + (double) task.ledger.estimateWaitingNanos() / cores;
-    boolean canBorrow = pool.hasWorkerToBorrow(nowNanos);
+    boolean canBorrow = borrower.hasWorkerToBorrow(nowNanos);
 
     RemoteExecutor best = null;
     for (RemoteExecutor executor : candidates) {
-      double finishNanos = executor.predictFinishNanos(taskNanos, nowNanos);
+      double finishNanos = executor.predictNextResultNanos(taskNanos, nowNanos);
       boolean isBorrowingFaster =
-          canBorrow && executor.predictFinishNanos(0, nowNanos) > slackNanos;
+          canBorrow && executor.predictNextResultNanos(0, nowNanos) > slackNanos + pool.getRoundTripNanos();
       boolean isInTime =
           finishNanos <= deadlineNanos
               || (finishNanos <= earliestNanos + slackNanos && !isBorrowingFaster);
@@ -100,6 +89,43 @@ final class ExecutorSelector {
       best.lastTaskSequence = ++taskSequence;
     }
     return best;
+  }
+
+  /**
+   * Returns the time until the result of another attempt of {@code task}, which is infinite if no
+   * executor can run it.
+   *
+   * @param waitingNanos the cost of the input that such an attempt would delay
+   */
+  double predictCopyNanos(Task task, long waitingNanos, long nowNanos) {
+    long taskNanos = task.estimateNanos();
+    double earliestNanos = Double.POSITIVE_INFINITY;
+    double cores = 0;
+    for (RemoteExecutor executor : listCandidates(task, nowNanos)) {
+      earliestNanos =
+          Math.min(earliestNanos, executor.predictNextResultNanos(taskNanos, nowNanos));
+      cores += 1 / executor.getSlowdown();
+    }
+    return cores == 0 ? earliestNanos : earliestNanos + (double) waitingNanos / cores;
+  }
+
+  private List<RemoteExecutor> listCandidates(Task task, long nowNanos) {
+    RoutedPlan plan = task.ledger.plan;
+    List<RemoteExecutor> candidates =
+        listCandidates(plan, task.getIsolationGroup(), task.totalAttemptCount > 0, nowNanos);
+    candidates.removeIf(
+        executor ->
+            executor.isLate(nowNanos)
+                || executor.isRunning(task)
+                || executor.getReadyNanos(nowNanos) < task.minExecutorAgeNanos);
+    // Workers are often killed in groups, and a second loss would make the records suspects.
+    if ((task.failureCount == 1
+            && !task.isIsolated
+            && candidates.stream().anyMatch(executor -> executor.isResident))
+        || (task.prefersResident && hasReadyResident(plan))) {
+      candidates.removeIf(executor -> !executor.isResident);
+    }
+    return candidates;
   }
 
   private boolean hasReadyResident(RoutedPlan plan) {
@@ -137,14 +163,14 @@ final class ExecutorSelector {
       return isIdleWorker(candidate);
     }
     if (!isIdleWorker(candidate)) {
-      return candidate.predictFinishNanos(taskNanos, nowNanos)
-          < best.predictFinishNanos(taskNanos, nowNanos);
+      return candidate.predictNextResultNanos(taskNanos, nowNanos)
+          < best.predictNextResultNanos(taskNanos, nowNanos);
     }
     return !candidate.isSurplus
         && (best.isSurplus || candidate.lastTaskSequence < best.lastTaskSequence);
   }
 
   private static boolean isIdleWorker(RemoteExecutor executor) {
-    return !executor.isResident && executor.isIdle();
+    return !executor.isResident && executor.isIdle() && executor.hasLease();
   }
 }

@@ -87,7 +87,7 @@ final class ExecutorSupervisor {
       }
       executor.isRetiring |= executor.isPlanRetryDue(nowNanos);
       if (executor.isRetiring) {
-        executor.requestLease(nowNanos);
+        executor.requestLease(0, nowNanos);
       }
       if (executor.isRetiring && executor.isIdle() && executor.hasLease()) {
         pool.remove(executor);
@@ -214,11 +214,11 @@ final class ExecutorSupervisor {
           attempt.task.ledger.plan.markSlow();
         }
       }
-      case LeaseChanged(boolean isGranted) -> {
+      case LeaseChanged(boolean isGranted, int slowdownPercent) -> {
         executor.setLease(isGranted);
         if (executor.role == ExecutorRole.BORROWED) {
-          // All routers start their workers at about the same time.
-          executor.assumeWarm(pool.getMeanSlowdown(ExecutorRole.OWNED));
+          // All routers start their workers together, so it is as cold as the own ones.
+          executor.assumeWarm(pool.getCostRatio() * slowdownPercent / 100);
         }
         dispatcher.scheduleDispatch();
       }
@@ -312,8 +312,7 @@ final class ExecutorSupervisor {
         }
       }
       long nowNanos = clock.getMonotonicNanos();
-      RemoteExecutor joined = new RemoteExecutor(workerId, role, connection, nowNanos);
-      pool.add(joined);
+      RemoteExecutor joined = pool.add(workerId, role, connection, nowNanos);
       listener.onJoined(joined);
       sendMissingPlans(joined, nowNanos);
       return joined;

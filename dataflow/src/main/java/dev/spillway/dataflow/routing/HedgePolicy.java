@@ -2,7 +2,12 @@ package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
-/** Decides when a late attempt gets a speculative copy. See journal/hedging.md. */
+import java.util.function.DoubleSupplier;
+
+/**
+ * Decides when an attempt gets a speculative copy: if it is predicted to hold up its window, and a
+ * copy would finish sooner. See journal/last-tasks.md.
+ */
 final class HedgePolicy {
   /** Hedges may add this share to the completed work. */
   private static final double BUDGET_SHARE = 0.1;
@@ -13,11 +18,14 @@ final class HedgePolicy {
   /** With a longer backlog every executor is late, and a copy would only add work. */
   private static final long OVERLOAD_BACKLOG_MILLIS = 1_000;
 
-  /** An open job is urgent if its window ends within this time. */
-  private static final long URGENT_MILLIS = 30;
+  /** A job is urgent if its window ends within this time. */
+  private static final long URGENT_MILLIS = 60;
 
-  /** A closed job is urgent sooner, so that its rows are exchanged before the window ends. */
-  private static final long CLOSED_URGENT_MILLIS = 250;
+  /** A later end counts as this one, because owners wait for the early slices of a window too. */
+  private static final long MAX_REMAINING_MILLIS = 200;
+
+  /** A smaller gain does not pay for the copy's messages. */
+  private static final long MIN_GAIN_NANOS = 8 * MILLISECOND;
 
   private long budgetNanos = MAX_BUDGET_NANOS;
 
@@ -26,31 +34,24 @@ final class HedgePolicy {
   }
 
   static boolean isUrgent(Ledger ledger, long timeMillis) {
-    return ledger.endMillis - timeMillis
-        <= (ledger.isClosed() ? CLOSED_URGENT_MILLIS : URGENT_MILLIS);
+    return ledger.endMillis - timeMillis <= URGENT_MILLIS;
   }
 
   /**
    * Returns whether to hedge {@code task}, and if so charges the budget.
    *
-   * @param busyNanos how long the task's executor has been running its current attempt
-   * @param typicalNanos how long that attempt takes on a typical executor
+   * @param remainingNanos the predicted time until the result of its latest attempt
+   * @param copyNanos returns the predicted time until the result of a copy
    */
-  boolean tryHedge(Task task, long busyNanos, double typicalNanos, long timeMillis) {
-    // While other input of the slice waits for an executor, a copy would only delay that.
-    Ledger ledger = task.ledger;
-    boolean isUrgent =
-        isUrgent(ledger, timeMillis)
-            && ledger.plan.estimateNanos(ledger.getUncutRecordCount())
-                < URGENT_MILLIS * MILLISECOND;
-    double deadlineNanos =
-        isUrgent ? 1.5 * typicalNanos + 8 * MILLISECOND : 4 * typicalNanos + 50 * MILLISECOND;
+  boolean tryHedge(Task task, long remainingNanos, DoubleSupplier copyNanos, long timeMillis) {
+    long windowMillis = Math.min(MAX_REMAINING_MILLIS, task.ledger.endMillis - timeMillis);
     // Half of the budget is reserved for tasks that hold up a result.
-    long reserveNanos = isUrgent ? 0 : MAX_BUDGET_NANOS / 2;
-    if (busyNanos <= deadlineNanos
+    long reserveNanos = isUrgent(task.ledger, timeMillis) ? 0 : MAX_BUDGET_NANOS / 2;
+    if (remainingNanos <= windowMillis * MILLISECOND
         || budgetNanos <= reserveNanos
         || task.isIsolated
-        || task.runningAttemptCount >= MAX_RUNNING_ATTEMPT_COUNT) {
+        || task.runningAttemptCount >= MAX_RUNNING_ATTEMPT_COUNT
+        || remainingNanos <= copyNanos.getAsDouble() + MIN_GAIN_NANOS) {
       return false;
     }
     budgetNanos -= task.estimateNanos();

@@ -28,6 +28,7 @@ final class Launches {
   private final RouterMetrics metrics;
   private final List<Source> sources = new ArrayList<>();
   private final SequencedMap<Long, Launch> launchesByWorkerId = new LinkedHashMap<>();
+  private final HostRotation rotation = new HostRotation();
   private int lastWorkerNumber;
 
   private static final class Source {
@@ -79,12 +80,18 @@ final class Launches {
 
   /**
    * Asks for up to {@code workerCount} workers: in this node's zone, then in the others, and last
-   * from launchers that were late. Within each of these, they are spread by the free slots.
+   * from launchers that were late. Within each of these, a {@link HostRotation} spreads them.
    */
   void launchWorkers(int workerCount, int incarnation, Membership membership, long nowNanos) {
     String zone = membership.findByIncarnation(incarnation).map(Member::getZone).orElse("");
     Predicate<Source> isTimely = source -> source.penaltyEndNanos - nowNanos <= 0;
     Predicate<Source> isLocal = source -> source.launcher.getZone().equals(zone);
+    List<Integer> zoneIncarnations =
+        membership.getLiveMembers().stream()
+            .filter(node -> node.getZone().equals(zone))
+            .map(Member::incarnation)
+            .toList();
+    double offset = (double) zoneIncarnations.indexOf(incarnation) / Math.max(1, zoneIncarnations.size());
     int missingCount = workerCount;
     if (!zone.isEmpty()) {
       // Rounding the running total keeps the share when workers are launched one at a time.
@@ -93,12 +100,12 @@ final class Launches {
           (int)
               (Math.round(share * (lastWorkerNumber + workerCount))
                   - Math.round(share * lastWorkerNumber));
-      missingCount -= launchFrom(isTimely.and(isLocal), localCount, incarnation, nowNanos);
+      missingCount -= launchFrom(isTimely.and(isLocal), localCount, incarnation, offset, nowNanos);
       missingCount -=
-          launchFrom(isTimely.and(isLocal.negate()), missingCount, incarnation, nowNanos);
+          launchFrom(isTimely.and(isLocal.negate()), missingCount, incarnation, offset, nowNanos);
     }
-    missingCount -= launchFrom(isTimely, missingCount, incarnation, nowNanos);
-    launchFrom(isTimely.negate(), missingCount, incarnation, nowNanos);
+    missingCount -= launchFrom(isTimely, missingCount, incarnation, offset, nowNanos);
+    launchFrom(isTimely.negate(), missingCount, incarnation, offset, nowNanos);
   }
 
   /**
@@ -115,6 +122,11 @@ final class Launches {
             .sum();
     return Math.min(
         1, (double) zoneCoreCount * nodes.size() / Math.max(1, zoneNodeCount * getCoreCount()));
+  }
+
+  /** Lets the next launches start at this router's first host again. */
+  void resetRotation() {
+    rotation.reset();
   }
 
   boolean redeemTicket(long workerId) {
@@ -173,28 +185,24 @@ final class Launches {
   }
 
   private int launchFrom(
-      Predicate<Source> isSelected, int workerCount, int incarnation, long nowNanos) {
+      Predicate<Source> isSelected, int workerCount, int incarnation, double offset, long nowNanos) {
     List<Source> candidates =
         sources.stream()
             .filter(source -> source.backoffEndNanos - nowNanos <= 0)
             .filter(isSelected)
-            .filter(source -> source.launcher.getFreeSlotCount() > 0)
             .toList();
-    long totalSlotCount =
-        candidates.stream().mapToLong(source -> source.launcher.getFreeSlotCount()).sum();
-    long launchCount = Math.min(workerCount, totalSlotCount);
-    if (launchCount <= 0) {
-      return 0;
-    }
-    // Systematic sampling. Its phase differs between routers, so they round to different hosts.
-    long position =
-        Math.floorMod(((long) incarnation + lastWorkerNumber) * 0x9E3779B1L, totalSlotCount);
+    Map<WorkerLauncher, Integer> counts =
+        rotation.assignLaunches(
+            candidates.stream().map(source -> source.launcher).toList(), workerCount, offset);
+    int launchCount = 0;
     for (Source source : candidates) {
-      position += launchCount * source.launcher.getFreeSlotCount();
-      requestWorkers(source, (int) (position / totalSlotCount), incarnation, nowNanos);
-      position %= totalSlotCount;
+      int count = counts.getOrDefault(source.launcher, 0);
+      if (count > 0) {
+        requestWorkers(source, count, incarnation, nowNanos);
+        launchCount += count;
+      }
     }
-    return (int) launchCount;
+    return launchCount;
   }
 
   private void requestWorkers(Source source, int workerCount, int incarnation, long nowNanos) {
@@ -204,9 +212,7 @@ final class Launches {
       workerIds.add(workerId);
       launchesByWorkerId.put(workerId, new Launch(source, nowNanos, false));
     }
-    if (workerCount > 0) {
-      metrics.launches.inc(workerCount);
-      source.launcher.launchWorkers(workerIds);
-    }
+    metrics.launches.inc(workerCount);
+    source.launcher.launchWorkers(workerIds);
   }
 }

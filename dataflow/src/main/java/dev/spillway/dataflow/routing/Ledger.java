@@ -137,6 +137,15 @@ final class Ledger {
     return plan.estimateNanos(uncutRecordCount + queuedCount);
   }
 
+  /** Returns the arrival time of the input that runs next. Requires queued or uncut records. */
+  long getOldestWaitingMillis() {
+    if (!queuedTasks.isEmpty()) {
+      return queuedTasks.getFirst().ranges.getFirst().chunk().getArrivalMillis();
+    }
+    return (uncutRanges.isEmpty() ? uncutChunks.getFirst() : uncutRanges.getFirst().chunk())
+        .getArrivalMillis();
+  }
+
   long getUncutRecordCount() {
     return uncutRecordCount;
   }

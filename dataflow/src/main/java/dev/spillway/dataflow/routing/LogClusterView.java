@@ -25,7 +25,7 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
 
   @Override
   public long getTimeMillis() {
-    return log.getState().getTimeMillis();
+    return log.getClusterTimeMillis();
   }
 
   @Override

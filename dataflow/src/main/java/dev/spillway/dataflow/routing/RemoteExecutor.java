@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
+import dev.spillway.worker.WorkerLease;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
@@ -21,9 +23,6 @@ final class RemoteExecutor {
 
   /** Until this much CPU time, the JIT compiler dominates an executor's speed. */
   private static final long COLD_CPU_NANOS = 400 * MILLISECOND;
-
-  /** Allows for the round trip in the speed of small tasks. */
-  private static final long TASK_OVERHEAD_NANOS = 3 * MILLISECOND;
 
   /** Assumed until the first tasks have been timed. */
   private static final double COLD_SLOWDOWN = 4;
@@ -60,6 +59,7 @@ final class RemoteExecutor {
   long lastTaskSequence;
 
   private final Connection connection;
+  private final FinishPredictor predictor;
   private final Set<RoutedPlan> sentPlans = new HashSet<>();
   private final Set<RoutedPlan> readyPlans = new HashSet<>();
   private long busySinceNanos;
@@ -74,14 +74,13 @@ final class RemoteExecutor {
   private long planFailureNanos;
   private long lastSendNanos;
   private long taskCpuNanos;
-  private double slowdown;
 
-  RemoteExecutor(long workerId, ExecutorRole role, Connection connection, long nowNanos) {
+  RemoteExecutor(long workerId, ExecutorRole role, Connection connection, RoundTripEstimate roundTrip, long nowNanos) {
     this.workerId = workerId;
     this.role = role;
     isResident = role == ExecutorRole.RESIDENT;
     hasLease = role != ExecutorRole.BORROWED;
-    slowdown = isCold() ? COLD_SLOWDOWN : 1;
+    predictor = new FinishPredictor(attempts, roundTrip, isCold() ? COLD_SLOWDOWN : 1, nowNanos);
     this.connection = connection;
     lastSendNanos = nowNanos;
   }
@@ -101,7 +100,7 @@ final class RemoteExecutor {
         || udfPool.equals(neededPool);
   }
 
-  /** Returns whether the executor takes this router's tasks now, rather than another's. */
+  /** Returns whether the executor runs this router's tasks now. An owner may send some anyway. */
   boolean hasLease() {
     return hasLease;
   }
@@ -111,14 +110,21 @@ final class RemoteExecutor {
     isLeaseRequested &= !isGranted;
   }
 
-  /** Returns whether a request was sent. None is needed if one is pending or the lease is held. */
-  boolean requestLease(long nowNanos) {
-    if (hasLease || isLeaseRequested) {
+  /**
+   * Returns whether a request was sent. None is needed if one is pending or the lease is held.
+   *
+   * @param inputMillis the arrival time of the input that the worker would get
+   */
+  boolean requestLease(long inputMillis, long nowNanos) {
+    boolean hasTimedOut =
+        role == ExecutorRole.BORROWED
+            && getLeaseWaitNanos(nowNanos) >= WorkerLease.REQUEST_TIMEOUT_NANOS;
+    if (hasLease || (isLeaseRequested && !hasTimedOut)) {
       return false;
     }
     isLeaseRequested = true;
     leaseRequestNanos = nowNanos;
-    send(new RouterMessage.RequestLease(), nowNanos);
+    send(new RouterMessage.RequestLease(inputMillis), nowNanos);
     return true;
   }
 
@@ -146,18 +152,18 @@ final class RemoteExecutor {
   /** Takes {@code expectedSlowdown} for a worker that has served another router. */
   void assumeWarm(double expectedSlowdown) {
     taskCpuNanos = Math.max(taskCpuNanos, COLD_CPU_NANOS);
-    slowdown = expectedSlowdown;
+    predictor.setSlowdown(expectedSlowdown);
   }
 
   /** Returns the recent ratio of a task's elapsed time to its estimated CPU time. */
   double getSlowdown() {
-    return slowdown;
+    return predictor.getSlowdown();
   }
 
   /** Returns whether the executor can run a task of {@code plan} now or after its short tasks. */
   boolean canRun(RoutedPlan plan) {
-    // An owner that asks for its worker must not wait for more than one short task.
-    return hasLease
+    // The owner's tasks must not wait behind a borrower's slow one.
+    return (hasLease || role == ExecutorRole.OWNED)
         && !isRetiring
         && loadingPlans.isEmpty()
         && readyPlans.contains(plan)
@@ -168,10 +174,7 @@ final class RemoteExecutor {
   /** Requires {@link #canRun}. */
   boolean hasCredit(RoutedPlan plan, long nowNanos) {
     return attempts.isEmpty()
-        || (attempts.size() < CREDIT_COUNT
-            && hasRunTask()
-            && !isLate(nowNanos)
-            && role != ExecutorRole.BORROWED
+        || (attempts.size() < CREDIT_COUNT && hasRunTask() && !isLate(nowNanos)
             && !plan.isSlow());
   }
 
@@ -187,18 +190,22 @@ final class RemoteExecutor {
 
   /** Returns whether the current task has taken twice its predicted time. */
   boolean isLate(long nowNanos) {
-    Attempt current = attempts.peekFirst();
-    return current != null
-        && getBusyNanos(nowNanos) > 2 * slowdown * current.expectedNanos + TASK_OVERHEAD_NANOS;
+    return predictor.isLate(nowNanos);
   }
 
-  /** Returns the time until a further task with an estimate of {@code taskNanos} would be done. */
-  double predictFinishNanos(long taskNanos, long nowNanos) {
-    long queuedNanos = 0;
-    for (Attempt attempt : attempts) {
-      queuedNanos += attempt.expectedNanos;
-    }
-    return Math.max(0, slowdown * queuedNanos - getBusyNanos(nowNanos)) + slowdown * taskNanos;
+  /** Returns the time until the result of a further task with an estimate of {@code taskNanos}. */
+  long predictNextResultNanos(long taskNanos, long nowNanos) {
+    return predictor.predictNextResultNanos(taskNanos, predictLentNanos(taskNanos), nowNanos);
+  }
+
+  /** Returns the time until the result of {@code attempt}. */
+  long predictResultNanos(Attempt attempt, long nowNanos) {
+    return predictor.predictResultNanos(attempt, nowNanos);
+  }
+
+  /** A lent worker must first finish the borrower's task, which is about as large as this one. */
+  private long predictLentNanos(long taskNanos) {
+    return hasLease ? 0 : (long) (getSlowdown() * taskNanos);
   }
 
   long getReadyNanos(long nowNanos) {
@@ -254,6 +261,7 @@ final class RemoteExecutor {
 
   /** Takes a pause of the router itself out of this executor's running time. */
   void discountPause(long pauseNanos, long nowNanos) {
+    predictor.discountPause(pauseNanos, nowNanos);
     busySinceNanos = Math.min(nowNanos, busySinceNanos + pauseNanos);
     lastProgressNanos = Math.min(nowNanos, lastProgressNanos + pauseNanos);
     leaseRequestNanos = Math.min(nowNanos, leaseRequestNanos + pauseNanos);
@@ -261,7 +269,7 @@ final class RemoteExecutor {
 
   /** Forgets an old slowdown of an idle executor, which would otherwise never be tried again. */
   void decaySlowdown(double decay) {
-    slowdown = 1 + (slowdown - 1) * decay;
+    predictor.setSlowdown(1 + (getSlowdown() - 1) * decay);
   }
 
   boolean hasPlan(RoutedPlan plan) {
@@ -318,6 +326,8 @@ final class RemoteExecutor {
   }
 
   void sendAttempt(Attempt attempt, RouterMessage.RunTask message, long nowNanos) {
+    attempt.sendNanos = nowNanos;
+    attempt.earliestStartNanos = nowNanos + predictLentNanos(attempt.expectedNanos);
     startWork(message, nowNanos);
     recordUdfUse(attempt.task.ledger.plan);
     attempts.add(attempt);
@@ -338,20 +348,18 @@ final class RemoteExecutor {
     return attempt;
   }
 
-  /** Removes the running attempt, and returns its ratio of elapsed time to estimated CPU time. */
-  double finishAttempt(long cpuNanos, long nowNanos) {
-    long elapsedNanos = getBusyNanos(nowNanos) + TASK_OVERHEAD_NANOS;
+  /** Removes the running attempt. */
+  void finishAttempt(TaskCompleted result, long nowNanos) {
     Attempt attempt = attempts.removeFirst();
     hasFinishedSlowCall |= attempt.isSlow && attempt.task.ledger.plan.callsUdf;
-    long expectedNanos = attempt.expectedNanos + TASK_OVERHEAD_NANOS;
-    double sample =
-        Math.min(
-            MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
-            (double) elapsedNanos / expectedNanos);
-    slowdown += (isCold() ? 0.5 : SLOWDOWN_SAMPLE_WEIGHT) * (sample - slowdown);
-    taskCpuNanos += cpuNanos;
+    predictor.recordResult(
+        attempt,
+        result.times().elapsedNanos(),
+        isCold() ? 0.5 : SLOWDOWN_SAMPLE_WEIGHT,
+        MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
+        nowNanos);
+    taskCpuNanos += result.times().costNanos();
     restartTimers(nowNanos);
-    return sample;
   }
 
   void sendHeartbeatIfDue(long nowNanos) {

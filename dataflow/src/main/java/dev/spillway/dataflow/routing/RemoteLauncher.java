@@ -31,6 +31,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   private long lastReportNanos;
   private long lastHeartbeatNanos;
   private String zone = "";
+  private long id;
   private int coreCount;
   private int freeSlotCount;
   private boolean isClosed;
@@ -69,6 +70,11 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   }
 
   @Override
+  public long getId() {
+    return id;
+  }
+
+  @Override
   public int getCoreCount() {
     return coreCount;
   }
@@ -96,6 +102,7 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
       LauncherReport report = LauncherReport.decode(message);
       lastReportNanos = clock.getMonotonicNanos();
       zone = report.zone();
+      id = report.launcherId();
       coreCount = report.coreCount();
       freeSlotCount = report.freeSlotCount();
       report.endedWorkerIds().forEach(endListener::accept);

@@ -4,16 +4,14 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 /**
  * Decides when to cut a task and how large. Messages and wake-ups cost more than small tasks do, so
- * input waits until it fills a task. Towards the end of a slice the threshold falls, so that little
- * work remains when the slice closes.
+ * input waits until it fills a task. Towards the end of a window the threshold falls, so that little work remains when it closes.
  */
 final class TaskSizing {
   private static final long FULL_TASK_NANOS = 40 * MILLISECOND;
   private static final long SMALL_TASK_NANOS = 10 * MILLISECOND;
 
   /**
-   * A task may take this fraction of the time until its window ends. The sequencer's time lags by a
-   * commit, and the task may wait for another one and run on a slow core.
+   * A task may take this fraction of the time until its window ends. It may wait for another one, and run on a slow core.
    */
   private static final int REMAINING_TIME_DIVISOR = 8;
 
@@ -61,7 +59,7 @@ final class TaskSizing {
 
   private static long getRecordCountByTime(Ledger ledger, long timeMillis, int executorCount) {
     long uncutNanos = ledger.plan.estimateNanos(ledger.getUncutRecordCount());
-    long remainingMillis = ledger.isClosed() ? 0 : Math.max(0, ledger.endMillis - timeMillis);
+    long remainingMillis = Math.max(0, ledger.endMillis - timeMillis);
     long thresholdNanos =
         Math.clamp(
             Math.min(remainingMillis, 1_000) * MILLISECOND / REMAINING_TIME_DIVISOR,

@@ -99,6 +99,9 @@ final class WorkerFleet {
             missingCount - unreplacedCount,
             launchLimit - pool.getWorkerCount() - launches.getPendingCount());
     if (launchCount > 0) {
+      if (!isReshaped()) {
+        launches.resetRotation();
+      }
       launches.launchWorkers(
           launchCount, cluster.getIncarnation(), cluster.getMembership(), nowNanos);
       // A replacement is kept for the hold time, even if the stalled worker comes back.

@@ -7,6 +7,9 @@ import java.util.List;
  * loop, so no method may block. Any request may be lost, refused or delayed.
  */
 public interface WorkerLauncher {
+  /** Returns a number that is the same on all nodes, and differs between launchers. */
+  long getId();
+
   /** Returns how many workers of all nodes it can run at full speed. */
   int getCoreCount();
 

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.worker.protocol.TaskTimes;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.codec.WireWriter;
@@ -42,6 +43,8 @@ final class FakeExecutor implements Connection {
     KILL
   }
 
+  private record Delivery(RouterMessage message, long arrivalNanos) {}
+
   private static final long ABORT_NANOS = 400 * MILLISECOND;
   private static final long REPORT_NANOS = 100 * MILLISECOND;
 
@@ -59,13 +62,14 @@ final class FakeExecutor implements Connection {
 
   private final RouterFixture fixture;
   private final ConnectionListener router;
-  private final Deque<RouterMessage> inbox = new ArrayDeque<>();
+  private final Deque<Delivery> inbox = new ArrayDeque<>();
   private final WorkerLease lease = new WorkerLease();
   private final Connection thisRouter = new LeaseConnection(true);
   private final Set<Integer> otherPlanIds = new HashSet<>();
   private final Map<Integer, TablePlan> plansById = new HashMap<>();
   private final Set<FunctionDefinition> calledFunctions = new HashSet<>();
   private @Nullable RunTask runningTask;
+  private long queuedNanos;
   private int udfTaskCount;
   private boolean isAlive = true;
   private boolean isPaused;
@@ -91,7 +95,7 @@ final class FakeExecutor implements Connection {
   }
 
   void requestLeaseForStalledRouter() {
-    lease.request(new LeaseConnection(false));
+    lease.recordArrival(new LeaseConnection(false), new RouterMessage.RequestLease(fixture.time.getWallMillis()), fixture.time.getMonotonicNanos());
     startNextMessage();
   }
 
@@ -104,13 +108,19 @@ final class FakeExecutor implements Connection {
   public void send(ByteBuffer... parts) {
     ByteBuffer message = MessageParts.concatenate(parts);
     fixture.largestMessageBytes = Math.max(fixture.largestMessageBytes, message.remaining());
-    inbox.add(RouterMessage.decode(message));
+    RouterMessage decoded = RouterMessage.decode(message);
+    isRetired |= decoded instanceof RouterMessage.Retire;
+    fixture.time.schedule(fixture.getOneWayNanos(role), () -> receiveMessage(decoded));
+  }
+
+  private void receiveMessage(RouterMessage message) {
+    long nowNanos = fixture.time.getMonotonicNanos();
+    inbox.add(new Delivery(message, nowNanos));
     fixture.peakInboxSize = Math.max(fixture.peakInboxSize, inbox.size());
-    isRetired |= inbox.getLast() instanceof RouterMessage.Retire;
-    if (inbox.getLast() instanceof RouterMessage.RequestLease && !isPaused) {
-      lease.request(thisRouter);
+    if (isAlive && !isPaused) {
+      lease.recordArrival(thisRouter, message, nowNanos);
     }
-    fixture.time.schedule(MILLISECOND / 2, this::startNextMessage);
+    startNextMessage();
   }
 
   /** Also stands for a kill. */
@@ -119,14 +129,16 @@ final class FakeExecutor implements Connection {
     if (isAlive) {
       isAlive = false;
       fixture.exitCodesByWorkerId.putIfAbsent(workerId, ExitCodes.KILLED);
-      fixture.time.schedule(MILLISECOND / 2, router::onClose);
+      fixture.time.schedule(fixture.getOneWayNanos(role), router::onClose);
       fixture.removeExecutor(this);
     }
   }
 
   private void startNextMessage() {
     while (isAlive && !isPaused && !isBusy && !inbox.isEmpty()) {
-      RouterMessage message = inbox.remove();
+      Delivery delivery = inbox.remove();
+      RouterMessage message = delivery.message();
+      queuedNanos = fixture.time.getMonotonicNanos() - delivery.arrivalNanos();
       if (message instanceof RunTask task) {
         runTask(task);
       } else if (message instanceof LoadPlan request) {
@@ -199,8 +211,7 @@ final class FakeExecutor implements Connection {
       fixture.declinedTaskCount++;
       replyAfter(
           MILLISECOND,
-          new WorkerMessage.TaskCompleted(
-              task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
+createDecline(task));
       return;
     }
     // An empty range ends the coverage.
@@ -231,12 +242,15 @@ final class FakeExecutor implements Connection {
         (long) (cpuNanos * slowdown),
         new WorkerMessage.TaskCompleted(
             task.taskId(),
-            cpuNanos,
-            0,
+            new TaskTimes(queuedNanos, (long) (cpuNanos * slowdown), cpuNanos, 0, rereadNanos),
             isAborted ? stepCount : 0,
-            rereadNanos,
             List.of(),
             isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
+  }
+
+  private WorkerMessage createDecline(RunTask task) {
+    TaskTimes times = new TaskTimes(queuedNanos, 0, 0, 0, 0);
+    return new WorkerMessage.TaskCompleted(task.taskId(), times, 0, List.of(7), ByteBuffer.allocate(0));
   }
 
   /** Returns whether it runs a task with the limits of a large record. */
@@ -265,8 +279,7 @@ final class FakeExecutor implements Connection {
       case OVERSIZED ->
           replyAfter(
               0,
-              new WorkerMessage.TaskCompleted(
-                  task.taskId(), 0, 0, 0, 0, List.of(7), ByteBuffer.allocate(0)));
+createDecline(task));
       case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), false, "exit"));
       case OUT_OF_MEMORY ->
           replyAfter(
@@ -297,7 +310,9 @@ final class FakeExecutor implements Connection {
           } else if (isAlive) {
             isBusy = false;
             runningTask = null;
-            lease.recordUse(fixture.time.getMonotonicNanos());
+            if (message instanceof WorkerMessage.TaskCompleted result) {
+              lease.recordTask(result.times(), fixture.time.getMonotonicNanos());
+            }
             reply(message);
             startNextMessage();
           }
@@ -306,7 +321,7 @@ final class FakeExecutor implements Connection {
 
   private void reply(WorkerMessage message) {
     ByteBuffer bytes = MessageParts.concatenate(message.encode());
-    fixture.time.schedule(MILLISECOND / 2, () -> router.onMessage(bytes));
+    fixture.time.schedule(fixture.getOneWayNanos(role), () -> router.onMessage(bytes));
   }
 
   /** Carries the lease's messages to the router under test, or to one that never answers. */

@@ -11,6 +11,7 @@ final class FakeLauncher implements WorkerLauncher {
   /** The time of the request of each launched worker. */
   final List<Long> launchMillis = new ArrayList<>();
 
+  long id;
   int coreCount = 1_000;
   int slotCount = 1_000;
   long extraDelayMillis;
@@ -30,6 +31,11 @@ final class FakeLauncher implements WorkerLauncher {
   @Override
   public String getZone() {
     return zone;
+  }
+
+  @Override
+  public long getId() {
+    return id;
   }
 
   @Override

@@ -17,6 +17,11 @@ class LaunchZoneTest {
   private record Host(String zone, int coreCount, int slotCount, List<Long> workerIds)
       implements WorkerLauncher {
     @Override
+    public long getId() {
+      return 0;
+    }
+
+    @Override
     public String getZone() {
       return zone;
     }

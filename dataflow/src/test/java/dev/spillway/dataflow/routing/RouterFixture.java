@@ -51,6 +51,10 @@ final class RouterFixture implements ResidentControl {
 
   long nanosPerRecord = 18_000;
   long otherNanosPerRecord;
+
+  /** Set it before the first worker connects, so that messages stay in order. */
+  long workerRoundTripNanos = MILLISECOND;
+
   int maxBatchBytes = MAX_BATCH_BYTES;
 
   /** The rate of each other node, or 0 for the same rate as here. */
@@ -118,6 +122,10 @@ final class RouterFixture implements ResidentControl {
     FakeExecutor executor = new FakeExecutor(this, workerId, role);
     executors.add(executor);
     return executor;
+  }
+
+  long getOneWayNanos(ExecutorRole role) {
+    return (role == ExecutorRole.RESIDENT ? MILLISECOND : workerRoundTripNanos) / 2;
   }
 
   void removeExecutor(FakeExecutor executor) {

@@ -49,6 +49,21 @@ class StragglerTest {
   }
 
   @Test
+  void takesALongRoundTripForNoStraggler() {
+    fixture.workerRoundTripNanos = 30 * Nanos.MILLISECOND;
+    fixture.enterBurst();
+    long startCpuNanos = fixture.workerCpuNanos + fixture.residentCpuNanos;
+    int launchCount = fixture.launcher.launchMillis.size();
+
+    fixture.runLoad(PEAK_RATE, 5_000);
+
+    assertThat((double) (fixture.workerCpuNanos + fixture.residentCpuNanos - startCpuNanos))
+        .isLessThan(1.03 * 5 * PEAK_RATE * fixture.nanosPerRecord);
+    assertThat(fixture.launcher.launchMillis).hasSize(launchCount);
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(120);
+  }
+
+  @Test
   void limitsHedgesWhenEveryExecutorIsSlow() {
     fixture.enterBurst();
     fixture.getExecutors().forEach(executor -> executor.slowdown = 1.4);

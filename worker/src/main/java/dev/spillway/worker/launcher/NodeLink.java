@@ -136,7 +136,7 @@ final class NodeLink {
       while (true) {
         endedWorkerIds.drainTo(workerIds);
         connection.send(
-            new LauncherReport(
+            new LauncherReport(command.getIssuerId(),
                     workers.getCoreCount(),
                     workers.getFreeSlotCount(),
                     workerIds,

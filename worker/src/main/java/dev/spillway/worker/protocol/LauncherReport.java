@@ -8,13 +8,14 @@ import java.util.List;
 /**
  * The only message from a launcher to a router, sent after changes and as a heartbeat.
  *
+ * @param launcherId a random number, by which all routers sort the launchers
  * @param coreCount how many workers the host can run at full speed
  * @param freeSlotCount how many more workers the launcher would start now
  * @param endedWorkerIds the router's workers that were refused or have exited since the last report
  * @param zone the host's {@code node.zone}, or an empty string
  */
 public record LauncherReport(
-    int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
+long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
   /** The version of the launcher protocol in both directions. */
   private static final int VERSION = 5;
 
@@ -22,7 +23,7 @@ public record LauncherReport(
     WireReader reader = new WireReader(message);
     reader.readVersion("launcher protocol", VERSION);
     return new LauncherReport(
-        reader.readVarInt(),
+        reader.readLong(), reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(WireReader::readLong),
         reader.readString());
@@ -30,7 +31,7 @@ public record LauncherReport(
 
   public ByteBuffer encode() {
     WireWriter writer =
-        new WireWriter().writeByte(VERSION).writeVarInt(coreCount).writeVarInt(freeSlotCount);
+        new WireWriter().writeByte(VERSION).writeLong(launcherId).writeVarInt(coreCount).writeVarInt(freeSlotCount);
     return writer
         .writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId))
         .writeString(zone)

@@ -26,7 +26,7 @@ public sealed interface RouterMessage {
       case RunTask.TAG -> RunTask.readFrom(reader);
       case Heartbeat.TAG -> new Heartbeat();
       case Retire.TAG -> new Retire();
-      case RequestLease.TAG -> new RequestLease();
+      case RequestLease.TAG -> new RequestLease(reader.readVarLong());
       default -> throw new FormatException("unknown router message tag " + tag);
     };
   }
@@ -175,13 +175,17 @@ public sealed interface RouterMessage {
     }
   }
 
-  /** Asks a worker for its lease. The request stands until the worker grants it. */
-  record RequestLease() implements RouterMessage {
+  /**
+   * Asks a worker for its lease. The worker does not answer a request that times out.
+   *
+   * @param inputMillis the arrival time of the oldest input that waits at the router
+   */
+  record RequestLease(long inputMillis) implements RouterMessage {
     private static final int TAG = 12;
 
     @Override
     public ByteBuffer[] encode() {
-      return MessageParts.of(new WireWriter().writeByte(TAG));
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarLong(inputMillis));
     }
   }
 }

@@ -30,16 +30,14 @@ public sealed interface WorkerMessage {
       case TaskCompleted.TAG ->
           new TaskCompleted(
               reader.readVarLong(),
-              reader.readVarLong(),
-              reader.readVarLong(),
-              reader.readVarLong(),
+              TaskTimes.readFrom(reader),
               reader.readVarLong(),
               reader.readList(WireReader::readVarInt),
               reader.readRaw(reader.remaining()));
       case TaskFailed.TAG ->
           new TaskFailed(reader.readVarLong(), reader.readBoolean(), reader.readString());
       case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
-      case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean());
+      case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean(), reader.readVarInt());
       default -> throw new FormatException("unknown worker message tag " + tag);
     };
   }
@@ -107,18 +105,13 @@ public sealed interface WorkerMessage {
    * Returns a task's partial aggregate, and with it one credit. An empty one asks for smaller
    * tasks.
    *
-   * @param costNanos the task's CPU time plus {@code waitNanos}
-   * @param waitNanos the time for which UDFs slept or were blocked
    * @param abortedStepCount the steps done before the task was aborted for its duration, or 0
-   * @param rereadNanos the part of {@code costNanos} that each smaller task would repeat
    * @param oversizedViewIds the views with the most state, if the task was too large
    */
   record TaskCompleted(
       long taskId,
-      long costNanos,
-      long waitNanos,
+      TaskTimes times,
       long abortedStepCount,
-      long rereadNanos,
       List<Integer> oversizedViewIds,
       ByteBuffer partial)
       implements WorkerMessage {
@@ -127,8 +120,8 @@ public sealed interface WorkerMessage {
     @Override
     public ByteBuffer[] encode() {
       WireWriter header = new WireWriter().writeByte(TAG);
-      header.writeVarLong(taskId).writeVarLong(costNanos);
-      header.writeVarLong(waitNanos).writeVarLong(abortedStepCount).writeVarLong(rereadNanos);
+      times.writeTo(header.writeVarLong(taskId));
+      header.writeVarLong(abortedStepCount);
       header.writeList(oversizedViewIds, (viewId, writer) -> writer.writeVarInt(viewId));
       return new ByteBuffer[] {header.toBuffer(), partial.slice()};
     }
@@ -165,13 +158,17 @@ public sealed interface WorkerMessage {
     }
   }
 
-  /** Tells a router whether it may send tasks to this worker from now on. */
-  record LeaseChanged(boolean isGranted) implements WorkerMessage {
+  /**
+   * Tells a router whether it holds the worker's lease from now on.
+   *
+   * @param slowdownPercent the elapsed time of the recent tasks, in percent of their cost
+   */
+  record LeaseChanged(boolean isGranted, int slowdownPercent) implements WorkerMessage {
     private static final int TAG = 8;
 
     @Override
     public ByteBuffer[] encode() {
-      return MessageParts.of(new WireWriter().writeByte(TAG).writeBoolean(isGranted));
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeBoolean(isGranted).writeVarInt(slowdownPercent));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.worker.TaskClock;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.SimulatedConnection;
@@ -113,12 +114,13 @@ final class SimulatedWorker {
     }
   }
 
-  private final class RouterLink implements ConnectionListener {
+  private final class RouterLink implements ConnectionListener, TaskClock {
     private final Connection router;
     private final ExecutorRole role;
     private final WorkerSession session;
     private final Map<Integer, Long> nanosPerRecordByPlanId = new HashMap<>();
     private boolean isRunningTask;
+    private long nextReadingNanos;
 
     RouterLink(Connection router, ExecutorRole role) {
       this.router = router;
@@ -126,7 +128,7 @@ final class SimulatedWorker {
       UdfLoader udfs = _ -> SimulatedWorker.class.getClassLoader();
       session =
           new WorkerSession(
-              new Hello(workerId, role), udfs, Runnable::run, this::readCpuNanos, () -> 0, router);
+              new Hello(workerId, role), udfs, Runnable::run, this, lease, router);
       session.start();
       if (role != ExecutorRole.BORROWED) {
         lease.setOwner(router);
@@ -135,11 +137,10 @@ final class SimulatedWorker {
 
     @Override
     public void onMessage(ByteBuffer bytes) {
-      RouterMessage message = RouterMessage.decode(bytes.duplicate());
-      if (message instanceof RouterMessage.RequestLease) {
-        lease.request(router);
-      }
-      inbox.add(() -> startMessage(message, bytes));
+      RouterMessage message = RouterMessage.decode(bytes);
+      long arrivalNanos = world.time().getNowNanos();
+      lease.recordArrival(router, message, arrivalNanos);
+      inbox.add(() -> startMessage(message, arrivalNanos));
       handleNextMessage();
     }
 
@@ -151,7 +152,8 @@ final class SimulatedWorker {
       }
     }
 
-    private void startMessage(RouterMessage message, ByteBuffer bytes) {
+    private void startMessage(RouterMessage message, long arrivalNanos) {
+      nextReadingNanos = world.time().getNowNanos();
       long reportedNanos = 0;
       long workNanos = 0;
       if (message instanceof RouterMessage.LoadPlan load) {
@@ -170,7 +172,7 @@ final class SimulatedWorker {
       }
       long finalReportedNanos = reportedNanos;
       thread.compute(
-          workNanos, getLoadCores(), () -> finishMessage(message, bytes, finalReportedNanos));
+          workNanos, getLoadCores(), () -> finishMessage(message, arrivalNanos, finalReportedNanos));
     }
 
     private long computeTaskNanos(RouterMessage.RunTask task) {
@@ -183,21 +185,32 @@ final class SimulatedWorker {
       return nanos;
     }
 
-    private void finishMessage(RouterMessage message, ByteBuffer bytes, long reportedNanos) {
+    private void finishMessage(RouterMessage message, long arrivalNanos, long reportedNanos) {
       taskNanos = reportedNanos;
       isRunningTask = message instanceof RouterMessage.RunTask;
-      session.onMessage(bytes);
-      if (isRunningTask) {
-        lease.recordUse(world.time().getNowNanos());
-      }
+      session.handleMessage(message, arrivalNanos);
       isBusy = false;
       handleNextMessage();
+    }
+
+    /** A task is evaluated at the end of its simulated time, so its first reading is its start. */
+    @Override
+    public long getMonotonicNanos() {
+      long nanos = nextReadingNanos;
+      nextReadingNanos = world.time().getNowNanos();
+      return nanos;
+    }
+
+    @Override
+    public long getWaitNanos() {
+      return 0;
     }
 
     /**
      * A task costs its time once, after the first reading. Each round of a warm-up has one reading.
      */
-    private long readCpuNanos() {
+    @Override
+    public long getCpuNanos() {
       long nanos = cpuNanos;
       cpuNanos += taskNanos;
       taskNanos = isRunningTask ? 0 : taskNanos;

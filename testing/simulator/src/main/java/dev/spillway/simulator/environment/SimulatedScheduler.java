@@ -23,6 +23,10 @@ public final class SimulatedScheduler implements Scheduler {
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
   private final Runnable nextTaskEvent = this::runNextTask;
   private boolean isNextTaskScheduled;
+
+  /** Whether a computation has just ended, so that the next task needs no wake-up. */
+  private boolean hasCpu;
+
   private long stallEndNanos = Long.MIN_VALUE;
 
   SimulatedScheduler(
@@ -68,6 +72,7 @@ public final class SimulatedScheduler implements Scheduler {
           if (stepNanos < cpuNanos && process.isAlive()) {
             compute(cpuNanos - stepNanos, loadCores, task);
           } else {
+            hasCpu = true;
             execute(task);
           }
         });
@@ -87,13 +92,14 @@ public final class SimulatedScheduler implements Scheduler {
     if (!isNextTaskScheduled && !readyTasks.isEmpty() && !isBlocked()) {
       isNextTaskScheduled = true;
       double stallShare = process.getHost().getCpus().getStallShare();
-      long stallNanos = stalls.getDelayNanos(time.getNowNanos(), stallShare, random);
+      long stallNanos = hasCpu ? 0 : stalls.getDelayNanos(time.getNowNanos(), stallShare, random);
       time.schedule(taskDelayNanos.getAsLong() + stallNanos, nextTaskEvent);
     }
   }
 
   private void runNextTask() {
     isNextTaskScheduled = false;
+    hasCpu = false;
     if (!process.isAlive()) {
       readyTasks.clear();
     } else if (!isBlocked()) {
