@@ -1,5 +1,6 @@
 package dev.spillway.engine.plan;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 
@@ -82,9 +83,13 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
 
   public static Window readFrom(WireReader reader) {
     long sizeMillis = reader.readVarLong();
-    return reader.getVersion() < KIND_VERSION
-        ? tumble(sizeMillis)
-        : new Window(
-            reader.readEnum(Kind.values()), sizeMillis, reader.readVarLong(), reader.readVarLong());
+    try {
+      return reader.getVersion() < KIND_VERSION
+          ? tumble(sizeMillis)
+          : new Window(
+              reader.readEnum(Kind.values()), sizeMillis, reader.readVarLong(), reader.readVarLong());
+    } catch (IllegalArgumentException e) {
+      throw new FormatException("invalid window: " + e.getMessage());
+    }
   }
 }
