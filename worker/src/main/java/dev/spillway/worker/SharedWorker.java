@@ -42,7 +42,8 @@ final class SharedWorker {
   private boolean hasBorrowerThreads;
 
   /** Without a session, no node accepts the worker and it must exit. */
-  private record Delivery(@Nullable WorkerSession session, RouterMessage message, long arrivalNanos) {}
+  private record Delivery(
+      @Nullable WorkerSession session, RouterMessage message, long arrivalNanos) {}
 
   SharedWorker(long workerId, NodeSelector selector, Watchdog watchdog) {
     this.workerId = workerId;

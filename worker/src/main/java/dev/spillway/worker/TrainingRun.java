@@ -31,7 +31,8 @@ final class TrainingRun implements Connection {
     List<TablePlan> plans =
         new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
     WorkerSession session =
-        watchdog.createSession(new Hello(0, ExecutorRole.OWNED), new WorkerLease(), new TrainingRun());
+        watchdog.createSession(
+            new Hello(0, ExecutorRole.OWNED), new WorkerLease(), new TrainingRun());
     session.start();
     for (TablePlan plan : plans) {
       deliver(
@@ -58,7 +59,9 @@ final class TrainingRun implements Connection {
 
   private static void deliver(Watchdog watchdog, WorkerSession session, RouterMessage message) {
     watchdog.deliverMessage(
-        session, RouterMessage.decode(MessageParts.concatenate(message.encode())), System.nanoTime());
+        session,
+        RouterMessage.decode(MessageParts.concatenate(message.encode())),
+        System.nanoTime());
   }
 
   @Override

@@ -88,7 +88,9 @@ public final class WorkerMain {
     try (BlockingConnection socket = connect(node)) {
       WorkerSession session =
           watchdog.createSession(
-              new Hello(workerId, ExecutorRole.RESIDENT), new WorkerLease(), new SocketConnection(socket));
+              new Hello(workerId, ExecutorRole.RESIDENT),
+              new WorkerLease(),
+              new SocketConnection(socket));
       session.start();
       ByteBuffer message;
       while (!session.isFinished() && (message = socket.receive()) != null) {

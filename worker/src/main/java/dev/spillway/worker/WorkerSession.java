@@ -1,6 +1,5 @@
 package dev.spillway.worker;
 
-import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
@@ -19,6 +18,7 @@ import dev.spillway.worker.protocol.RouterMessage.DropPlan;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
 import dev.spillway.worker.protocol.RouterMessage.Retire;
 import dev.spillway.worker.protocol.RouterMessage.RunTask;
+import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.worker.protocol.WorkerMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import dev.spillway.worker.protocol.WorkerMessage.PlanFailed;
@@ -317,11 +317,7 @@ public final class WorkerSession implements ConnectionListener {
         progress.isAborted() && !partial.hasRemaining() ? progress.getStepCount() : 0;
     send(
         new TaskCompleted(
-            task.taskId(),
-            times,
-            abortedStepCount,
-            executor.getOversizedViewIds(),
-            partial));
+            task.taskId(), times, abortedStepCount, executor.getOversizedViewIds(), partial));
   }
 
   private void reportCrash(TaskExecutor executor, RunTask task, Throwable cause) {

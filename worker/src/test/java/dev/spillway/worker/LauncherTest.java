@@ -161,7 +161,8 @@ class LauncherTest {
     LauncherReport report = awaitEndedWorkers(link);
     assertThat(report)
         .isEqualTo(
-            new LauncherReport(report.launcherId(), coreCount, freeSlotCount, List.of(workerId), "a"));
+            new LauncherReport(
+                report.launcherId(), coreCount, freeSlotCount, List.of(workerId), "a"));
   }
 
   private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {

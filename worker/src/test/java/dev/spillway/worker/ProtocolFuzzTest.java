@@ -1,6 +1,5 @@
 package dev.spillway.worker;
 
-import dev.spillway.worker.protocol.TaskTimes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.FormatException;
@@ -11,6 +10,7 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -39,7 +39,8 @@ public final class ProtocolFuzzTest {
             join(new WorkerMessage.Hello(7, ExecutorRole.RESIDENT).encode()),
             join(new WorkerMessage.PlanFailed(1, true, "reason").encode()),
             join(
-                new WorkerMessage.TaskCompleted(1, new TaskTimes(1, 3, 2, 1, 1), 0, List.of(1), ByteBuffer.allocate(4))
+                new WorkerMessage.TaskCompleted(
+                        1, new TaskTimes(1, 3, 2, 1, 1), 0, List.of(1), ByteBuffer.allocate(4))
                     .encode()),
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))

@@ -6,6 +6,7 @@ import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.log.state.BatchDescriptor;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
@@ -22,11 +23,17 @@ import org.jspecify.annotations.Nullable;
  * do not begin only with the entry that closes the window. Main loop only.
  */
 final class Speculator {
+  /** A chunk that is sealed earlier than this before the end commits in time for idle executors. */
+  private static final long MIN_LEAD_MILLIS = 70;
+
   /**
-   * While speculation begins, the earlier chunks still commit, so the executors get twice the input
-   * for the duration of a commit. This lead leaves busy executors the time to absorb that.
+   * When speculation begins, earlier chunks still commit, so the executors get twice the input for
+   * the duration of a commit. Busy ones need this long to absorb that.
    */
-  private static final long LEAD_MILLIS = 200;
+  private static final long MAX_LEAD_MILLIS = 200;
+
+  /** Each chunk becomes tasks of its own, so speculation covers only this fraction of a step. */
+  private static final int STEP_DIVISOR = 5;
 
   private final JobRunner runner;
   private final DataflowMetrics metrics;
@@ -44,8 +51,7 @@ final class Speculator {
     long remainingMillis = slice.endMillis() - nowMillis;
     List<ViewDefinition> views = slice.plan().views();
     if (remainingMillis <= 0
-        || remainingMillis > LEAD_MILLIS
-        || views.stream().noneMatch(view -> view.window().isStepBoundary(slice.endMillis()))
+        || views.stream().noneMatch(view -> isDue(view.window(), slice, remainingMillis))
         || views.stream().anyMatch(Speculator::readsArrivalTime)) {
       return;
     }
@@ -91,6 +97,12 @@ final class Speculator {
         iterator.remove();
       }
     }
+  }
+
+  private static boolean isDue(Window window, Slice slice, long remainingMillis) {
+    return window.isStepBoundary(slice.endMillis())
+        && remainingMillis
+            <= Math.clamp(window.stepMillis() / STEP_DIVISOR, MIN_LEAD_MILLIS, MAX_LEAD_MILLIS);
   }
 
   private static boolean readsArrivalTime(ViewDefinition view) {

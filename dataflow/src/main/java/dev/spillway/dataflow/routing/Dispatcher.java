@@ -207,7 +207,8 @@ final class Dispatcher {
       plan.recordSlowRecord(result.times().costNanos());
     } else {
       plan.recordTaskCost(result.times().costNanos(), attempt.task.recordCount);
-      plan.recordDivisibleCost(result.times().costNanos() - result.times().rereadNanos(), attempt.task.recordCount);
+      plan.recordDivisibleCost(
+          result.times().costNanos() - result.times().rereadNanos(), attempt.task.recordCount);
     }
   }
 
@@ -227,7 +228,9 @@ final class Dispatcher {
         && hedges.tryHedge(
             attempt.task,
             executor.predictResultNanos(attempt, nowNanos),
-            () -> selector.predictCopyNanos(attempt.task, estimateWaitingNanos(attempt.task.ledger), nowNanos),
+            () ->
+                selector.predictCopyNanos(
+                    attempt.task, estimateWaitingNanos(attempt.task.ledger), nowNanos),
             cluster.getTimeMillis())) {
       attempt.isReplaced = true;
       enqueue(attempt.task, true);

@@ -1,10 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.transport.Connection;
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.TaskTimes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -25,7 +25,10 @@ final class ExecutorSelector {
   private long taskSequence;
 
   ExecutorSelector(
-      ExecutorPool pool, ResidentReservations reservations, PoolAssignments assignments, WorkerBorrower borrower) {
+      ExecutorPool pool,
+      ResidentReservations reservations,
+      PoolAssignments assignments,
+      WorkerBorrower borrower) {
     this.borrower = borrower;
     this.assignments = assignments;
     this.pool = pool;
@@ -74,7 +77,9 @@ final class ExecutorSelector {
     for (RemoteExecutor executor : candidates) {
       double finishNanos = executor.predictNextResultNanos(taskNanos, nowNanos);
       boolean isBorrowingFaster =
-          canBorrow && executor.predictNextResultNanos(0, nowNanos) > slackNanos + pool.getRoundTripNanos();
+          canBorrow
+              && executor.predictNextResultNanos(0, nowNanos)
+                  > slackNanos + pool.getRoundTripNanos();
       boolean isInTime =
           finishNanos <= deadlineNanos
               || (finishNanos <= earliestNanos + slackNanos && !isBorrowingFaster);
@@ -102,8 +107,7 @@ final class ExecutorSelector {
     double earliestNanos = Double.POSITIVE_INFINITY;
     double cores = 0;
     for (RemoteExecutor executor : listCandidates(task, nowNanos)) {
-      earliestNanos =
-          Math.min(earliestNanos, executor.predictNextResultNanos(taskNanos, nowNanos));
+      earliestNanos = Math.min(earliestNanos, executor.predictNextResultNanos(taskNanos, nowNanos));
       cores += 1 / executor.getSlowdown();
     }
     return cores == 0 ? earliestNanos : earliestNanos + (double) waitingNanos / cores;

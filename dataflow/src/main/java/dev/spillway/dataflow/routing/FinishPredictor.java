@@ -25,7 +25,9 @@ final class FinishPredictor {
   /** The time at which the executor finished its last attempt, on the router's clock. */
   private long lastFinishNanos;
 
-  /** {@code attempts} are those without a result, in order of execution. The caller updates them. */
+  /**
+   * {@code attempts} are those without a result, in order of execution. The caller updates them.
+   */
   FinishPredictor(
       Deque<Attempt> attempts, RoundTripEstimate roundTrip, double slowdown, long nowNanos) {
     this.attempts = attempts;
@@ -52,7 +54,8 @@ final class FinishPredictor {
   void recordResult(
       Attempt attempt, long elapsedNanos, double weight, double maxSlowdown, long nowNanos) {
     double sample =
-        (double) (elapsedNanos + TASK_OVERHEAD_NANOS) / (attempt.expectedNanos + TASK_OVERHEAD_NANOS);
+        (double) (elapsedNanos + TASK_OVERHEAD_NANOS)
+            / (attempt.expectedNanos + TASK_OVERHEAD_NANOS);
     slowdown += weight * (Math.min(maxSlowdown, sample) - slowdown);
     lastFinishNanos = nowNanos - roundTrip.getNanos();
   }

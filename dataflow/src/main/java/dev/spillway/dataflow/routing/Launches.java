@@ -91,7 +91,8 @@ final class Launches {
             .filter(node -> node.getZone().equals(zone))
             .map(Member::incarnation)
             .toList();
-    double offset = (double) zoneIncarnations.indexOf(incarnation) / Math.max(1, zoneIncarnations.size());
+    double offset =
+        (double) zoneIncarnations.indexOf(incarnation) / Math.max(1, zoneIncarnations.size());
     int missingCount = workerCount;
     if (!zone.isEmpty()) {
       // Rounding the running total keeps the share when workers are launched one at a time.
@@ -185,7 +186,11 @@ final class Launches {
   }
 
   private int launchFrom(
-      Predicate<Source> isSelected, int workerCount, int incarnation, double offset, long nowNanos) {
+      Predicate<Source> isSelected,
+      int workerCount,
+      int incarnation,
+      double offset,
+      long nowNanos) {
     List<Source> candidates =
         sources.stream()
             .filter(source -> source.backoffEndNanos - nowNanos <= 0)

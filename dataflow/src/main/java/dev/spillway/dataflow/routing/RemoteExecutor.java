@@ -1,15 +1,15 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
-import dev.spillway.worker.WorkerLease;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -75,7 +75,12 @@ final class RemoteExecutor {
   private long lastSendNanos;
   private long taskCpuNanos;
 
-  RemoteExecutor(long workerId, ExecutorRole role, Connection connection, RoundTripEstimate roundTrip, long nowNanos) {
+  RemoteExecutor(
+      long workerId,
+      ExecutorRole role,
+      Connection connection,
+      RoundTripEstimate roundTrip,
+      long nowNanos) {
     this.workerId = workerId;
     this.role = role;
     isResident = role == ExecutorRole.RESIDENT;
@@ -174,8 +179,7 @@ final class RemoteExecutor {
   /** Requires {@link #canRun}. */
   boolean hasCredit(RoutedPlan plan, long nowNanos) {
     return attempts.isEmpty()
-        || (attempts.size() < CREDIT_COUNT && hasRunTask() && !isLate(nowNanos)
-            && !plan.isSlow());
+        || (attempts.size() < CREDIT_COUNT && hasRunTask() && !isLate(nowNanos) && !plan.isSlow());
   }
 
   /** Returns whether the group of any attempt matches {@code filter}. */
@@ -194,8 +198,9 @@ final class RemoteExecutor {
   }
 
   /** Returns the time until the result of a further task with an estimate of {@code taskNanos}. */
-  long predictNextResultNanos(long taskNanos, long nowNanos) {
-    return predictor.predictNextResultNanos(taskNanos, predictLentNanos(taskNanos), nowNanos);
+  double predictNextResultNanos(long taskNanos, long nowNanos) {
+    return (double)
+        predictor.predictNextResultNanos(taskNanos, predictLentNanos(taskNanos), nowNanos);
   }
 
   /** Returns the time until the result of {@code attempt}. */

@@ -4,14 +4,16 @@ import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 /**
  * Decides when to cut a task and how large. Messages and wake-ups cost more than small tasks do, so
- * input waits until it fills a task. Towards the end of a window the threshold falls, so that little work remains when it closes.
+ * input waits until it fills a task. Towards the end of a window the threshold falls, so that
+ * little work remains when it closes.
  */
 final class TaskSizing {
   private static final long FULL_TASK_NANOS = 40 * MILLISECOND;
   private static final long SMALL_TASK_NANOS = 10 * MILLISECOND;
 
   /**
-   * A task may take this fraction of the time until its window ends. It may wait for another one, and run on a slow core.
+   * A task may take this fraction of the time until its window ends. It may wait for another one,
+   * and run on a slow core.
    */
   private static final int REMAINING_TIME_DIVISOR = 8;
 

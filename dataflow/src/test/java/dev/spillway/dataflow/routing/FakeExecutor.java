@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.worker.protocol.TaskTimes;
 import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
 
 import dev.spillway.codec.WireWriter;
@@ -19,6 +18,7 @@ import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.LoadPlan;
 import dev.spillway.worker.protocol.RouterMessage.RunTask;
+import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -95,7 +95,10 @@ final class FakeExecutor implements Connection {
   }
 
   void requestLeaseForStalledRouter() {
-    lease.recordArrival(new LeaseConnection(false), new RouterMessage.RequestLease(fixture.time.getWallMillis()), fixture.time.getMonotonicNanos());
+    lease.recordArrival(
+        new LeaseConnection(false),
+        new RouterMessage.RequestLease(fixture.time.getWallMillis()),
+        fixture.time.getMonotonicNanos());
     startNextMessage();
   }
 
@@ -209,9 +212,7 @@ final class FakeExecutor implements Connection {
     long paddingBytes = recordCount * fixture.partialBytesPerRecord;
     if (paddingBytes > task.maxPartialBytes()) {
       fixture.declinedTaskCount++;
-      replyAfter(
-          MILLISECOND,
-createDecline(task));
+      replyAfter(MILLISECOND, createDecline(task));
       return;
     }
     // An empty range ends the coverage.
@@ -250,7 +251,8 @@ createDecline(task));
 
   private WorkerMessage createDecline(RunTask task) {
     TaskTimes times = new TaskTimes(queuedNanos, 0, 0, 0, 0);
-    return new WorkerMessage.TaskCompleted(task.taskId(), times, 0, List.of(7), ByteBuffer.allocate(0));
+    return new WorkerMessage.TaskCompleted(
+        task.taskId(), times, 0, List.of(7), ByteBuffer.allocate(0));
   }
 
   /** Returns whether it runs a task with the limits of a large record. */
@@ -276,10 +278,7 @@ createDecline(task));
     fixture.failedTaskCount++;
     scheduleProgress(task, true, 2 * REPORT_NANOS);
     switch (poison) {
-      case OVERSIZED ->
-          replyAfter(
-              0,
-createDecline(task));
+      case OVERSIZED -> replyAfter(0, createDecline(task));
       case EXIT -> replyAfter(0, new WorkerMessage.TaskFailed(task.taskId(), false, "exit"));
       case OUT_OF_MEMORY ->
           replyAfter(

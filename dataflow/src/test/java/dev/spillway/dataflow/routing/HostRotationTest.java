@@ -42,7 +42,8 @@ class HostRotationTest {
 
   @Test
   void followsTheCoresWithinTheFreeSlots() {
-    List<WorkerLauncher> hosts = List.of(createHost(4, 100), createHost(16, 100), createHost(16, 2));
+    List<WorkerLauncher> hosts =
+        List.of(createHost(4, 100), createHost(16, 100), createHost(16, 2));
 
     Map<WorkerLauncher, Integer> counts = new HostRotation().assignLaunches(hosts, 12, 0);
 

@@ -87,7 +87,10 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
       return reader.getVersion() < KIND_VERSION
           ? tumble(sizeMillis)
           : new Window(
-              reader.readEnum(Kind.values()), sizeMillis, reader.readVarLong(), reader.readVarLong());
+              reader.readEnum(Kind.values()),
+              sizeMillis,
+              reader.readVarLong(),
+              reader.readVarLong());
     } catch (IllegalArgumentException e) {
       throw new FormatException("invalid window: " + e.getMessage());
     }

@@ -123,7 +123,8 @@ public final class WorkerStartUpBenchmark {
         startMillis[index] = getMillisSince(spawnNanos);
         worker.send(
             new RouterMessage.RunTask(1, 1, 10_000, false, 1 << 24, tasks.get(index)).encode());
-        cpuNanos[index] = (double) ((WorkerMessage.TaskCompleted) awaitMessage()).times().costNanos();
+        cpuNanos[index] =
+            (double) ((WorkerMessage.TaskCompleted) awaitMessage()).times().costNanos();
       }
       double finalNanos = getMedian(Arrays.stream(cpuNanos).skip(TASK_COUNT * 3 / 4));
       int usefulIndex = 0;

@@ -136,7 +136,8 @@ final class NodeLink {
       while (true) {
         endedWorkerIds.drainTo(workerIds);
         connection.send(
-            new LauncherReport(command.getIssuerId(),
+            new LauncherReport(
+                    command.getIssuerId(),
                     workers.getCoreCount(),
                     workers.getFreeSlotCount(),
                     workerIds,

@@ -15,7 +15,7 @@ import java.util.List;
  * @param zone the host's {@code node.zone}, or an empty string
  */
 public record LauncherReport(
-long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
+    long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
   /** The version of the launcher protocol in both directions. */
   private static final int VERSION = 5;
 
@@ -23,7 +23,8 @@ long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, St
     WireReader reader = new WireReader(message);
     reader.readVersion("launcher protocol", VERSION);
     return new LauncherReport(
-        reader.readLong(), reader.readVarInt(),
+        reader.readLong(),
+        reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(WireReader::readLong),
         reader.readString());
@@ -31,7 +32,11 @@ long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, St
 
   public ByteBuffer encode() {
     WireWriter writer =
-        new WireWriter().writeByte(VERSION).writeLong(launcherId).writeVarInt(coreCount).writeVarInt(freeSlotCount);
+        new WireWriter()
+            .writeByte(VERSION)
+            .writeLong(launcherId)
+            .writeVarInt(coreCount)
+            .writeVarInt(freeSlotCount);
     return writer
         .writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId))
         .writeString(zone)

@@ -168,7 +168,8 @@ public sealed interface WorkerMessage {
 
     @Override
     public ByteBuffer[] encode() {
-      return MessageParts.of(new WireWriter().writeByte(TAG).writeBoolean(isGranted).writeVarInt(slowdownPercent));
+      return MessageParts.of(
+          new WireWriter().writeByte(TAG).writeBoolean(isGranted).writeVarInt(slowdownPercent));
     }
   }
 }

@@ -118,7 +118,8 @@ final class SimulatedLauncher implements ConnectionListener {
   private void sendReport() {
     long launcherId = sharedHost == null ? 0 : hosts.getSharedHosts().indexOf(sharedHost);
     router.send(
-        new LauncherReport(launcherId, coreCount, slotCount - getWorkerCount(), endedWorkerIds, "").encode());
+        new LauncherReport(launcherId, coreCount, slotCount - getWorkerCount(), endedWorkerIds, "")
+            .encode());
     endedWorkerIds.clear();
   }
 }

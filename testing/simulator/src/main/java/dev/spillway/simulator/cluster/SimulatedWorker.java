@@ -1,6 +1,5 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.worker.TaskClock;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.SimulatedConnection;
@@ -10,6 +9,7 @@ import dev.spillway.simulator.environment.SimulatedScheduler;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.TaskClock;
 import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.WorkerSession;
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -127,8 +127,7 @@ final class SimulatedWorker {
       this.role = role;
       UdfLoader udfs = _ -> SimulatedWorker.class.getClassLoader();
       session =
-          new WorkerSession(
-              new Hello(workerId, role), udfs, Runnable::run, this, lease, router);
+          new WorkerSession(new Hello(workerId, role), udfs, Runnable::run, this, lease, router);
       session.start();
       if (role != ExecutorRole.BORROWED) {
         lease.setOwner(router);
@@ -172,7 +171,9 @@ final class SimulatedWorker {
       }
       long finalReportedNanos = reportedNanos;
       thread.compute(
-          workNanos, getLoadCores(), () -> finishMessage(message, arrivalNanos, finalReportedNanos));
+          workNanos,
+          getLoadCores(),
+          () -> finishMessage(message, arrivalNanos, finalReportedNanos));
     }
 
     private long computeTaskNanos(RouterMessage.RunTask task) {

@@ -53,7 +53,7 @@ class SpeculatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 929, 0", "1000, 930, 1", "1000, 999, 1", "1000, 1000, 0", "800, 790, 0"})
+  @CsvSource({"1000, 799, 0", "1000, 800, 1", "1000, 999, 1", "1000, 1000, 0", "800, 790, 0"})
   void startsOnlyShortlyBeforeAWindowEnds(long sliceEndMillis, long nowMillis, int expectedCount) {
     speculator.startIfDue(createCountingSlice(sliceEndMillis), nowMillis, CHUNK_ID, BATCHES);
 
