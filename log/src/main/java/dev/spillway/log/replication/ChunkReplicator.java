@@ -45,6 +45,7 @@ public final class ChunkReplicator {
     final List<Integer> waiting = new ArrayList<>();
     final List<Integer> stored = new ArrayList<>();
     final Map<Integer, Long> lastRequestNanosByNodeId = new HashMap<>();
+    final Map<Integer, Long> durationNanosByPeerId = new HashMap<>();
     int lastIncarnation;
     long retryNanos;
     Cancellable timer = () -> {};
@@ -145,12 +146,29 @@ public final class ChunkReplicator {
       return;
     }
     transfer.stored.add(nodeId);
+    // A sample that included the timeouts before this request would raise them without bound.
+    long requestNanos = Objects.requireNonNull(transfer.lastRequestNanosByNodeId.get(nodeId));
+    long durationNanos = environment.clock().getMonotonicNanos() - requestNanos;
     if (getPlacement().isDurable(transfer.stored)) {
-      // A sample that included the timeouts before this request would raise them without bound.
-      long requestNanos = Objects.requireNonNull(transfer.lastRequestNanosByNodeId.get(nodeId));
-      monitor.recordDuration(environment.clock().getMonotonicNanos() - requestNanos);
+      monitor.recordDuration(Math.min(durationNanos, computeMaxSampleNanos(transfer, nodeId)));
+    } else if (nodeId != localId) {
+      transfer.durationNanosByPeerId.put(nodeId, durationNanos);
     }
     finishIfDurable(transfer);
+  }
+
+  /**
+   * Returns twice the time that a peer as distant as {@code nodeId} took for the same chunk.
+   * Without this limit, the timeout would follow a node that slows down gradually, and never skip
+   * it.
+   */
+  private long computeMaxSampleNanos(Transfer transfer, int nodeId) {
+    boolean isInLocalZone = getPlacement().isSameZone(localId, nodeId);
+    return transfer.durationNanosByPeerId.entrySet().stream()
+        .filter(peer -> getPlacement().isSameZone(localId, peer.getKey()) == isInLocalZone)
+        .mapToLong(peer -> 2 * peer.getValue())
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private void finishIfDurable(Transfer transfer) {

@@ -7,6 +7,7 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.simulator.environment.NetworkConditions;
+import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +80,16 @@ class SlowReplicaTest {
       append();
     }
     assertThat(listChunks().getLast().replicas()).contains(silentId);
+  }
+
+  @Test
+  void writesSkipAReplicaThatSlowsDownGradually() {
+    for (int delayMicros = 0; delayMicros < 60_000; delayMicros += 200) {
+      cluster.network.setChannelDelayNanos(
+          getLog(1).getNodeId(), PeerChannel.CHUNKS, TimeUnit.MICROSECONDS.toNanos(delayMicros));
+
+      assertThat(measureMillis(this::startAppend)).isLessThan(35);
+    }
   }
 
   @Test
