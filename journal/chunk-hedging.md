@@ -20,3 +20,12 @@ These are different machines, and both later runs had faults. The figures of eac
 
 Simulator seed 301016665 loses a tenth of its messages. A write's duration included the timeouts that it had waited, so each loss raised the next timeout: from 32 ms to over 1 s in eight seconds.
 A sample now starts at the last request to the node that completed the write. With 15% loss, the mean acknowledgement in `SlowReplicaTest` fell from 424 to 79 ms. Not measured on real machines.
+
+## A replica that slows down gradually
+
+A write's duration is that of its slowest copy, so the timeout rose with a replica whose queue grew, and that replica never counted as late. Both its predecessors then acknowledged as slowly as it did,
+which also raised the median from which slow nodes are judged. A queue model of [overload](flapping-nodes.md#overload) showed it: two saturated nodes of eight made at least five take 420 ms.
+
+A sample is now at most twice the time of the same chunk's other remote copy. Only copies at the same distance are compared, so that another zone's longer round trip is no reason to hedge.
+With `bin/simulate burst --shapes RAMP --machines BUSY --seeds 5`, the mean window fell from 145 to 97 ms, and the worst one from 293 to 241 in the median seed and from 809 to 323 in the worst.
+A node whose two successors are both slow still waits for them.

@@ -35,6 +35,13 @@ On the reference cluster at 3 million events/s, the worst window and then the ne
 
 The second run, 300 s with three faults of followers too, had a p99 of 473 ms and a median window of about 100.
 
+## The work of a silent leader
+
+The successor inherited 150 ms of its predecessor's silence, and moved its work at 300. Until then, nodes waited for its unit and sent it replicas, and producers were not told.
+That silence now counts twice. In `FailoverTest` the work of a stalled or cut-off leader moves after 201 ms instead of 336. The cost is that a leader that pauses for 180 to 300 ms loses its work too.
+
+Of equally connected successors, a leader now prefers the one whose timers are on time. That has no figure of its own.
+
 ## A leader that loses packets
 
 With 3% loss the leader kept leading, also on separate machines, where windows took up to 312 ms. A quorum hides loss: two of four voters nearly always answer at once.

@@ -6,7 +6,7 @@
 ones are still in flight on the old leader, which is often slow. The later batch reaches the sequencer first, and the gap gets the code of a refusal.
 
 **Decision.** A node holds such a batch for up to 900 ms, and appends it again when its predecessor commits (`ReorderBuffer`). It redirects one batch per second
-and connection of a Java client, and stores the others (`RedirectPolicy`). A batch in order costs no lookup while nothing is held.
+and connection of a Java client, and stores all of them (`RedirectPolicy`). The first measurements are from before it stored the redirected one. A batch in order costs no lookup while nothing is held.
 
 ## Measurements
 
@@ -49,7 +49,44 @@ This case is no better than before, and more events are sent again.
 
 | Option | Why not |
 |---|---|
-| One redirect for every client | We expect librdkafka to treat a success behind a failed batch as fatal, and did not test it |
-| Store the redirected batch too | Nothing would wait for the client, but `NOT_LEADER_OR_FOLLOWER` would no longer mean "not stored" |
+| One redirect for every client | librdkafka and franz-go do not need it, see below |
+| One node per producer, for all partitions | Metadata requests carry no producer id, so nodes would have to hash the client. With 250 producers on 8 nodes, the busiest node would then have about a quarter more than the mean, permanently. A producer's only connection would also be to the node that stalls |
+| Committing batches across a gap | It would end the holding, but a partition's records would lose their order |
+| A short `metadata.max.age.ms` for producers | 200 ms would add 1,250 requests/s at all times, for what the announcement below does once |
 | Disconnect instead of redirecting | All batches in flight are sent again, after a new handshake |
 | Another error code for a gap | It changes the counter and not the retries |
+
+## Storing the redirected batch
+
+Read in the source of the Java client 4.4.0, and of librdkafka and franz-go as of January 2027:
+
+| | Java | librdkafka | franz-go |
+|---|---|---|---|
+| Sends to a new leader while the old one has the partition's batches | Yes | No | No |
+| A success behind a failed batch | Accepts it, and resends the failed one | Reports the failed one as stored, or stops with a fatal error | Ignores it, and resends both |
+
+So only the Java client makes gaps, and only for it can one batch fail alone. Its redirected batch is now stored first, if it is idempotent. The retry is a duplicate, and its successors wait for nothing.
+As in Kafka, `NOT_LEADER_OR_FOLLOWER` then means "perhaps stored". This change has no figure of its own.
+
+## Announcing a slow or silent node
+
+After a stall of 5 s, the acknowledgement p99 stayed near 1.1 s for four seconds. We thought that producers returned to the stalled node. They did not: each one found the stall by itself, when its
+sticky partition next fell on that node, and then waited for its request timeout. A saturated node has the same effect, because its redirect waits behind its queue: up to 886 ms on the reference cluster.
+
+For 100 ms after a node has lost partitions, the healthy nodes now redirect one batch per Java connection, which makes the client refresh its metadata.
+
+```sh
+benchmarks/run --round-trip-ms 2 --producers 50 --base-rate 35000 --warm-up 10 --lead 2 --hold 20 --tail 1 --fault 24:stall:leader:5
+```
+
+| In turn on 32 cores, all exact | `a33ee6bd` | With the announcement |
+|---|---|---|
+| Burst p99, ms | 951 / 959 / 1,038 | 544 / 525 / 499 |
+| Acknowledgement p99 of the burst | 884 / 859 / 932 | 213 / 241 / 241 |
+| Seconds whose acknowledgement p99 exceeds 500 | 4 / 5 / 5 | 2 / 2 / 2 |
+| The stall's window | 380 / 345 / 433 | 376 / 480 / 451 |
+| The generator's worst lag | 50 / 27 / 109 | 172 / 241 / 150 |
+
+The last two rows are a cost. A batch behind one that is still in flight on the stalled node cannot be sent, and by the client's source its sender thread then polls without a pause until the request timeout.
+Here 50 producers share six cores with the subscribers. We did not confirm that with a profile. Batches that are already on the stalled node wait for `request.timeout.ms` in any design.
+We kept the recommended 1,000: acknowledgements take up to 490 ms at the onset on busy machines, and a timeout then repeats five batches.

@@ -29,7 +29,7 @@ quarter while seven nodes were idle. The burst p99 was 16 s.
 | The time from sealing a chunk to its verdict, against the median node | Chosen. It covers the node's CPU and its network, and an election raises it on all nodes alike |
 
 With the policy, three 300 s runs in which nodes lost 28 to 48% of their CPU time had a p99 of 457 to 609 ms, and none collapsed. Detection takes
-up to 1.5 s, and one node gave work away four times in a run. [flapping-nodes.md](flapping-nodes.md) tries a longer wait after a repeat.
+up to 1.5 s, and one node gave work away four times in a run. [flapping-nodes.md](flapping-nodes.md) has the rule that replaced this one.
 
 The run that collapsed showed two smaller faults. With four partitions per node, a failure gave four survivors 25% more load, and three none. With one
 partition per peer, each gets 14%. And producers were redirected only 2 s after a change of membership, a delay that each further step
