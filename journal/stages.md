@@ -69,6 +69,8 @@ Views that differ only in their window can list the same panes, if the pane's `O
 
 ### COUNT(DISTINCT) and PERCENTILE
 
+These became [sets in each group](distinct-values.md) instead. The recipe remains for spreading one key over the nodes.
+
 The planner adds a section to the partials, grouped by key and value, with its own `OutputId`. The graph is `DistinctStage(Units, Panes or State)`, which is `BY_KEY` on both and forwards one count or histogram per key, and then `AggregateStage` with a further input `Upstream`.
 `UnitJob` already splits one section for each stage that reads units. `addRows` needs the contribution's `Source`, because forwarded rows repeat the window's record count instead of adding to it. Use `Spread.BY_KEY` even without group keys.
 A pane gets a second committing stage. The approximate forms are ordinary accumulators, and need no stage.
