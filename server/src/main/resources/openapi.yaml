@@ -21,7 +21,7 @@ paths:
         decompressed. A malformed NDJSON line is stored and becomes a dead letter; a malformed array is
         rejected.
       x-right: produce
-      parameters:
+      parameters: &appendParameters
         - $ref: "#/components/parameters/name"
         - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
         - {name: Producer-Id, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
@@ -38,7 +38,7 @@ paths:
             example: '{"event_type": "click", "product_id": 42}'
           application/json:
             schema: {type: array, items: {type: object}}
-      responses:
+      responses: &appendResponses
         "200":
           description: The events are durable, and their window is fixed.
           content:
@@ -59,6 +59,55 @@ paths:
           headers: *retryHeaders
           content: *errorContent
         default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{name}/deletions:
+    post:
+      operationId: appendDeletions
+      summary: Delete rows of a keyed table, all or none
+      description: >-
+        As appending events, but each event is an object with the columns of the primary key. An invalid
+        key becomes a dead letter.
+      x-right: produce
+      parameters: *appendParameters
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson:
+            schema: {type: string}
+            example: '{"product_id": 42}'
+          application/json:
+            schema: {type: array, items: {type: object}}
+      responses: *appendResponses
+  /v1/tables/{name}/rows:
+    get:
+      operationId: getRow
+      summary: Read a row of a keyed table
+      description: The row includes every change that any node has acknowledged before this request.
+      x-right: read
+      parameters: &rowParameters
+        - $ref: "#/components/parameters/name"
+        - name: key.
+          in: query
+          description: key.COLUMN=VALUE, once for each column of the primary key.
+          style: form
+          explode: true
+          schema: {type: object, additionalProperties: {type: string}}
+      responses:
+        "200":
+          description: The row, with all columns of the table.
+          content:
+            application/json:
+              schema: {type: object}
+        "404":
+          description: There is no such row (unknown_row), or no such keyed table (unknown_table).
+          content: *errorContent
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRow
+      summary: Delete a row of a keyed table, if it exists
+      description: The headers of appending events are optional. Without them, a retry deletes again.
+      x-right: produce
+      parameters: *rowParameters
+      responses: *appendResponses
   /v1/tables/{name}:
     get:
       operationId: getTable
@@ -675,10 +724,12 @@ components:
       items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string}}}
     Table:
       type: object
-      required: [name, delivery, sql, columns]
+      required: [name, delivery, format, primary_key, sql, columns]
       properties:
         name: {type: string}
         delivery: {type: string, enum: [exactly-once, at-least-once]}
+        format: {type: string, enum: [json, debezium-json]}
+        primary_key: {type: array, items: {type: string}, description: Empty unless the table is keyed.}
         sql: {type: string}
         columns: {$ref: "#/components/schemas/Columns"}
     View:
@@ -753,10 +804,12 @@ components:
           type: array
           items:
             type: object
-            required: [name, delay_ms, refusal_cause, refusal_reason]
+            required: [name, delay_ms, stored_bytes, skipped_change_count, refusal_cause, refusal_reason]
             properties:
               name: {type: string}
               delay_ms: {$ref: "#/components/schemas/Count"}
+              stored_bytes: {type: [integer, "null"], description: One copy of a keyed table's rows.}
+              skipped_change_count: {type: [integer, "null"], description: The lost changes of a keyed table that were skipped.}
               refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}

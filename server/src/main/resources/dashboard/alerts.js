@@ -35,6 +35,10 @@ function* findTableAlerts(status) {
     if (table.refusal_reason !== null) {
       yield { severity: "error", title: `Table ${table.name} refuses input`, detail: table.refusal_reason };
     }
+    if (table.skipped_change_count) {
+      yield { severity: "warning", title: `Table ${table.name} lacks changes`,
+        detail: `${formatDecimal(table.skipped_change_count)} were lost and skipped` };
+    }
     const severity = getDelaySeverity(table.delay_ms);
     if (severity !== null) {
       yield { severity, title: `Results of table ${table.name} are late`, detail: formatDuration(table.delay_ms) };

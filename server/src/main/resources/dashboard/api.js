@@ -1,7 +1,8 @@
 /**
  * @typedef {{id: number, state: string, voter: boolean, http_address: string, worker_count: number,
  *   backlog_ms: number, disk_full: boolean, overload_reason: string | null}} NodeStatus
- * @typedef {{name: string, delay_ms: number, refusal_reason: string | null}} TableStatus
+ * @typedef {{name: string, delay_ms: number, refusal_reason: string | null, stored_bytes: number | null,
+ *   skipped_change_count: number | null}} TableStatus
  * @typedef {{client_id: string, rejected_batch_count: number, last_time: string}} RejectedClient
  * @typedef {{group: string, topic: string, lag_rows: number, lost_rows: number, retention_use: number}} GroupLag
  * @typedef {{node: number, sequencer_leader: number | null, plan: string, plan_epoch: number,
@@ -12,7 +13,7 @@
  * @typedef {{name: string, type: string}} Column
  * @typedef {{id: number, name: string, table: string, sql: string, window_ms: number, columns: Column[],
  *   key_columns: string[], rank_column: string | null, effective_time: string}} View
- * @typedef {{tables: {name: string}[], views: View[]}} Catalog
+ * @typedef {{tables: {name: string, primary_key: string[], format: string}[], views: View[]}} Catalog
  * @typedef {Record<string, unknown>} Row
  * @typedef {{window_start: string, window_end: string, row_count: string, rows: Row[]}} ResultWindow
  */

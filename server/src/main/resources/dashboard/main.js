@@ -5,6 +5,7 @@ import { DeadLetterList } from "./dead-letters.js";
 import { getElement, updateText } from "./dom.js";
 import { markCurrent, markStale } from "./header.js";
 import { KeyHistory } from "./history.js";
+import { renderKeyedTables } from "./keyed-tables.js";
 import { renderNodes } from "./nodes.js";
 import { renderPlan } from "./plan.js";
 import { ViewGrid } from "./views.js";
@@ -98,6 +99,7 @@ async function refreshPage() {
   markCurrent(status, alerts);
   renderAlerts(getElement("alerts"), alerts);
   renderNodes(getElement("nodes"), status);
+  renderKeyedTables(getElement("keyed-tables"), status, catalog);
   renderActivity(status, catalog, samples);
   // These requests can be slow, and must not delay the next status.
   viewGrid.refresh(views, clusterTimeMillis);

@@ -7,6 +7,7 @@ import dev.spillway.cli.client.ExplainCommand;
 import dev.spillway.cli.client.HttpLoadCommand;
 import dev.spillway.cli.client.InitCommand;
 import dev.spillway.cli.client.ProduceCommand;
+import dev.spillway.cli.client.RowCommand;
 import dev.spillway.cli.client.SkipCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       SkipCommand.class,
       ProduceCommand.class,
       TailCommand.class,
+      RowCommand.class,
       HttpLoadCommand.class,
       CommandLine.HelpCommand.class,
     })

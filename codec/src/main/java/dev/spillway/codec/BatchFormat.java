@@ -42,6 +42,9 @@ public final class BatchFormat {
    */
   public static final int LINES_FLAG = 0x4000;
 
+  /** With {@link #LINES_FLAG}: each line is the key of a record without a value. */
+  public static final int KEYS_FLAG = 0x2000;
+
   public static final int CODEC_NONE = 0;
   public static final int CODEC_GZIP = 1;
   public static final int CODEC_SNAPPY = 2;

@@ -11,6 +11,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.ResultSpace;
@@ -42,6 +43,9 @@ public final class Dataflow {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 50;
   private static final long START_TIMEOUT_MILLIS = 5000;
 
+  /** The chunks of keyed tables that stay in memory take this share of the limit for state. */
+  private static final int ROW_CACHE_DIVISOR = 3;
+
   /** With later windows, as after a restart of all nodes, real work is the better warm-up. */
   private static final long MAX_WARM_UP_WINDOW_DELAY_MILLIS = 2000;
 
@@ -52,6 +56,7 @@ public final class Dataflow {
   private final AdmissionController admission;
   private final WarmUp warmUp;
   private final SpillArea spillArea;
+  private final TableReader tables;
 
   private @Nullable Pipeline pipeline;
 
@@ -93,6 +98,12 @@ public final class Dataflow {
             this::speculate,
             registry);
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
+    tables =
+        new TableReader(log, environment.mainLoop(), config.maxStateBytes() / ROW_CACHE_DIVISOR);
+  }
+
+  public TableReader getTableReader() {
+    return tables;
   }
 
   public WindowTimeline getTimeline() {
@@ -103,6 +114,7 @@ public final class Dataflow {
   public void start() {
     spillArea.deleteLeftoverFiles();
     log.addListener(new StateObserver());
+    tables.start();
     log.setAdmission(admission);
     log.setReport(admission::getReport);
     log.setStartCondition(this::isReadyForWork);

@@ -25,16 +25,17 @@ final class PaneEncoder implements ResultEncoder.Content {
     this.table = table;
   }
 
-  /** As an instance for a table with all groups of {@code runs}, which must have one. */
-  static ResultEncoder.Content encodeRuns(int viewId, SortedRuns runs) {
+  /** As an instance for a table with all groups of {@code ranges}, of which there must be one. */
+  static ResultEncoder.Content encodeRanges(int viewId, Iterator<SortedRuns.Range> ranges) {
     return new ResultEncoder.Content() {
-      private final Iterator<SortedRuns.Range> ranges = runs.readRanges();
+
       private @Nullable PaneEncoder current;
 
       @Override
       public ResultEncoder.Piece encodeNext(int targetBytes) {
         if (current == null) {
           SortedRuns.Range range = ranges.next();
+
           current = new PaneEncoder(viewId, range.table(), range.groups());
         }
         ResultEncoder.Piece piece = current.encodeNext(targetBytes);

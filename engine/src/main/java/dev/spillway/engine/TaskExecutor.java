@@ -8,6 +8,7 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.json.ChangeDecoder;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.EarlierColumns;
@@ -57,6 +58,9 @@ public final class TaskExecutor {
   private final RecordBatchReader reader = new RecordBatchReader(arena);
   private final RecordOrigins origins;
 
+  /** Decodes the records of a keyed table, in place of the {@link #columnReaders}. */
+  private final @Nullable ChangeDecoder changes;
+
   /** The first one has all columns, and the others the {@link TablePlan#earlierColumns}. */
   private final ColumnReader[] columnReaders;
 
@@ -97,6 +101,10 @@ public final class TaskExecutor {
     vectorCount = countVectors(plan);
     vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
     origins = new RecordOrigins(arena, vectorCapacity);
+    changes = plan.table().isKeyed() ? new ChangeDecoder(plan.table(), arena) : null;
+    if (changes != null) {
+      reader.enableKeys();
+    }
     Map<Integer, ColumnReader> readerByColumnCount =
         createColumnReaders(udfs, callsUdf ? null : compilerThread);
     columnReaders = readerByColumnCount.values().toArray(new ColumnReader[0]);
@@ -105,7 +113,9 @@ public final class TaskExecutor {
     for (ViewDefinition view : plan.views()) {
       rowBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, false);
     }
-    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, vectorCapacity);
+    // The last record of a vector can be two changes.
+    int rowLimit = changes == null ? vectorCapacity : vectorCapacity - 1;
+    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, rowLimit);
     views = new RecordAggregator[plan.views().size()];
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
@@ -262,7 +272,11 @@ public final class TaskExecutor {
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(firstValue + index);
       String earlierReason = rulesVersion == 0 ? null : findEarlierReason(text, rulesVersion);
-      String presentReason = tablePoisonReason == null ? decodeRecord(text) : tablePoisonReason;
+      String presentReason = tablePoisonReason;
+      if (presentReason == null) {
+        presentReason =
+            changes == null ? decodeRecord(text) : decodeChange(changes, firstValue + index);
+      }
       String reason = presentReason == null ? earlierReason : presentReason;
       int recordIndex = range.firstRecord() + index;
       if (reason != null && (isReportedByViews || (rulesVersion > 0 && earlierReason == null))) {
@@ -274,10 +288,14 @@ public final class TaskExecutor {
       } else if (reason != null) {
         output.rejectRecord(range, recordIndex, TaskOutput.ALL_VIEWS, reason, getPayload(text));
       } else {
-        origins.setRow(rowCount, range, recordIndex);
-        rangeIndexByRow[rowCount] = rangeIndex;
-        recordIndexByRow[rowCount] = recordIndex;
-        textByRow[rowCount++] = text;
+        addRow(range, rangeIndex, recordIndex, text);
+        // A marked record must become one dead letter, so it gets only one row.
+        if (changes != null
+            && changes.getFormerKey() != ChangeDecoder.NO_KEY
+            && !poisonReasons.containsKey(plan.table().id())) {
+          origins.setChange(rowCount, changes.getFormerKey(), ChangeDecoder.NO_ROW);
+          addRow(range, rangeIndex, recordIndex, text);
+        }
       }
       vectorTextBytes += ByteArena.getLength(text);
       if (rowCount + output.getPendingDeadLetterCount() >= maxRowCount
@@ -287,6 +305,24 @@ public final class TaskExecutor {
           return;
         }
       }
+    }
+  }
+
+  private void addRow(BatchRange range, int rangeIndex, int recordIndex, long text) {
+    origins.setRow(rowCount, range, recordIndex);
+    rangeIndexByRow[rowCount] = rangeIndex;
+    recordIndexByRow[rowCount] = recordIndex;
+    textByRow[rowCount++] = text;
+  }
+
+  /** As {@link #decodeRecord}, for the reader's record {@code valueIndex} of a keyed table. */
+  private @Nullable String decodeChange(ChangeDecoder decoder, int valueIndex) {
+    try {
+      decoder.decode(reader.getKey(valueIndex), reader.getValue(valueIndex));
+      origins.setChange(rowCount, decoder.getKey(), decoder.getRow());
+      return null;
+    } catch (DataException e) {
+      return e.getReason();
     }
   }
 

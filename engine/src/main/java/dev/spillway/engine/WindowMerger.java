@@ -15,6 +15,7 @@ import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -288,7 +289,19 @@ public final class WindowMerger {
     return createEncoder(
         runs == null
             ? new PaneEncoder(outputId, table, table.listGroups())
-            : PaneEncoder.encodeRuns(outputId, getRuns()));
+            : PaneEncoder.encodeRanges(outputId, getRuns().readRanges()));
+  }
+
+  /** Ends the merge of changes of a keyed table, as the content of {@link RowChunk}s. */
+  public ResultEncoder finishChanges(boolean keepsDeletions) {
+    GroupTable table = (GroupTable) state;
+    int[] groups = table.listGroups();
+    table.sortGroups(groups);
+    Iterator<SortedRuns.Range> ranges =
+        runs == null
+            ? List.of(new SortedRuns.Range(table, groups)).iterator()
+            : getRuns().readRanges();
+    return createEncoder(RowChunk.encodeRanges(outputId, ranges, keepsDeletions));
   }
 
   /** Returns the runs, which must hold all groups. */

@@ -99,6 +99,9 @@ final class CatalogEditor {
     checkDependencies();
     errors.throwIfAny();
     for (TableDefinition table : tables) {
+      initial
+          .findTable(table.id())
+          .ifPresent(current -> KeyedTables.checkReplacement(current, table));
       if (!functions.containsAll(listFunctions(table).toList())) {
         throw new SqlException(
             "a computed column of table %s calls a function whose types change; replace the table too"

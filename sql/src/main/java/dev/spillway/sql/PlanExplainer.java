@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.RankFunction;
+import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
@@ -33,6 +34,17 @@ final class PlanExplainer {
 
   static String explain(Catalog catalog, ViewDefinition view) {
     return new PlanExplainer(catalog.findTable(view.tableId()).orElseThrow(), view).print();
+  }
+
+  /** Prints the stages that store the changes of a keyed table. */
+  static String explainChanges(TableDefinition table) {
+    ViewDefinition view = RowView.create(table);
+    PlanExplainer explainer = new PlanExplainer(table, view);
+    explainer.text.append("\nStages\n");
+    explainer.addStages(
+        "of each %d ms with changes".formatted(view.windowMillis()), StageGraph.forWindow(view));
+    explainer.addStages("in the background", StageGraph.forTableCompaction(view, true));
+    return explainer.text.toString();
   }
 
   private String print() {

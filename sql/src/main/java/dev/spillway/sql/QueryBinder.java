@@ -222,6 +222,12 @@ final class QueryBinder {
     }
     TableDefinition table =
         catalog.findTable(name).orElseThrow(() -> createUnknownNameError(identifier));
+    if (table.isKeyed()) {
+      throw new SqlException(
+          identifier,
+          "table %s has a PRIMARY KEY, so it holds rows and no events; to count its records, send them to a table without one"
+              .formatted(name));
+    }
     return new Relation(
         new ViewBuilder(table), Scope.of(name, table.columns(), table.computedColumns()));
   }

@@ -83,6 +83,10 @@ public final class SqlPlanner {
     if (catalog.findViewSql(name).isPresent()) {
       return describeView(catalog, name);
     }
+    Optional<TableDefinition> keyedTable = catalog.findTable(name).filter(TableDefinition::isKeyed);
+    if (keyedTable.isPresent()) {
+      return KeyedTables.explainTable(keyedTable.get());
+    }
     if (name.chars().noneMatch(Character::isWhitespace)) {
       throw new SqlException(
           1,

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -42,10 +44,12 @@ final class TableBinder {
   static final int MAX_COLUMN_COUNT = 4096;
   static final int MAX_ROW_DEPTH = 16;
 
+  private static final List<String> FORMATS =
+      Arrays.stream(PrimaryKey.Format.values()).map(PrimaryKey.Format::getOptionValue).toList();
   private static final Map<String, List<String>> OPTION_VALUES =
       Map.of(
           "format",
-          List.of("json"),
+          FORMATS,
           "delivery",
           List.of("exactly-once", "at-least-once"),
           EpochUnit.OPTION_NAME,
@@ -56,10 +60,20 @@ final class TableBinder {
   /** Flink's options that cannot change which events count. The values are those accepted. */
   private static final Map<String, List<String>> IGNORED_OPTION_VALUES =
       Map.of(
-          "value.format", List.of("json"),
-          "json.fail-on-missing-field", List.of("false"),
-          "json.ignore-parse-errors", List.of("true", "false"),
-          "json.timestamp-format.standard", List.of("sql", "iso-8601"));
+          "key.format",
+          List.of("json"),
+          "debezium-json.schema-include",
+          List.of("true", "false"),
+          "debezium-json.ignore-parse-errors",
+          List.of("true", "false"),
+          "debezium-json.timestamp-format.standard",
+          List.of("sql", "iso-8601"),
+          "json.fail-on-missing-field",
+          List.of("false"),
+          "json.ignore-parse-errors",
+          List.of("true", "false"),
+          "json.timestamp-format.standard",
+          List.of("sql", "iso-8601"));
 
   private final Catalog catalog;
   private final ScriptErrors errors;
@@ -69,6 +83,7 @@ final class TableBinder {
   private final Set<List<String>> declaredPaths = new HashSet<>();
   private boolean isAtLeastOnce;
   private EpochUnit epochUnit = EpochUnit.AUTO;
+  private Optional<PrimaryKey> primaryKey = Optional.empty();
 
   TableBinder(Catalog catalog, UserFunctions userFunctions, ScriptErrors errors) {
     this.errors = errors;
@@ -79,9 +94,17 @@ final class TableBinder {
   TableDefinition bindTable(String name, String sql, SqlCreateTable statement) {
     checkClauses(statement);
     bindColumns(name, statement, statement.getColumnList());
+    errors.tryRun(() -> primaryKey = KeyedTables.bindPrimaryKey(statement, columns));
     applyOptions(statement);
     return new TableDefinition(
-        catalog.nextId(), name, sql, isAtLeastOnce, epochUnit, columns, computedColumns);
+        catalog.nextId(),
+        name,
+        sql,
+        isAtLeastOnce,
+        epochUnit,
+        columns,
+        computedColumns,
+        primaryKey);
   }
 
   /** Existing columns keep their indexes, so the views of {@code table} stay valid. */
@@ -93,6 +116,7 @@ final class TableBinder {
     computedColumns.forEach(column -> declaredPaths.add(List.of(column.name())));
     isAtLeastOnce = table.atLeastOnce();
     epochUnit = table.epochUnit();
+    primaryKey = table.primaryKey();
     switch (statement) {
       case SqlAlterTableAdd add -> {
         List<SqlTableColumn> declarations = listAddedColumns(add);
@@ -113,7 +137,8 @@ final class TableBinder {
         isAtLeastOnce,
         epochUnit,
         columns,
-        computedColumns);
+        computedColumns,
+        primaryKey);
   }
 
   private boolean hasColumn(TableDefinition table, SqlTableColumn declaration) {
@@ -136,7 +161,7 @@ final class TableBinder {
 
   private static List<SqlTableColumn> listAddedColumns(SqlAlterTableAdd statement) {
     if (statement.getWatermark().isPresent() || !statement.getConstraints().isEmpty()) {
-      throw new SqlException(statement, "WATERMARK, PRIMARY KEY and UNIQUE are not supported");
+      throw new SqlException(statement, "ALTER TABLE cannot add WATERMARK, PRIMARY KEY or UNIQUE");
     }
     List<SqlTableColumn> declarations = new ArrayList<>();
     for (SqlNode node : statement.getColumnPositions()) {
@@ -195,12 +220,7 @@ final class TableBinder {
               statement.getWatermark().get(),
               "WATERMARK is not supported: windows use the arrival time; declare a column AS PROCTIME()"));
     }
-    if (!statement.getFullConstraints().isEmpty()) {
-      errors.add(
-          new SqlException(
-              statement.getFullConstraints().getFirst().getColumns().get(0),
-              "PRIMARY KEY and UNIQUE are not supported; remove the constraint, and every record counts as an event"));
-    }
+
     if (!statement.getPartitionKeyList().isEmpty() || statement.getDistribution() != null) {
       errors.add(
           new SqlException(
@@ -284,10 +304,33 @@ final class TableBinder {
     if (delivery != null) {
       isAtLeastOnce = delivery.equals("at-least-once");
     }
+    for (PrimaryKey.Format format : PrimaryKey.Format.values()) {
+      if (format.getOptionValue().equals(options.get("format"))) {
+        applyFormat(statement, format);
+      }
+    }
     String unitName = options.get(EpochUnit.OPTION_NAME);
     if (unitName != null) {
       epochUnit = EpochUnit.valueOf(unitName.toUpperCase(Locale.ROOT));
     }
+  }
+
+  private void applyFormat(SqlCall statement, PrimaryKey.Format format) {
+    primaryKey = primaryKey.map(key -> new PrimaryKey(key.columnNames(), format));
+    boolean declaresKey =
+        statement instanceof SqlCreateTable create && !create.getFullConstraints().isEmpty();
+    if (format != PrimaryKey.Format.JSON && primaryKey.isEmpty() && !declaresKey) {
+      errors.add(
+          new SqlException(
+              statement,
+              "'format' = 'debezium-json' needs a PRIMARY KEY; with 'json', each created row counts as an event"));
+    }
+  }
+
+  /** Flink's Kafka connectors have a second name for the format. */
+  private static String getOptionKey(SqlTableOption option) {
+    String key = option.getKeyString().toLowerCase(Locale.ROOT);
+    return key.equals("value.format") ? "format" : key;
   }
 
   private Map<String, String> bindOptions(SqlCall statement) {
@@ -302,7 +345,7 @@ final class TableBinder {
     Map<String, String> options = new HashMap<>();
     List<SqlTableOption> unknownOptions = new ArrayList<>();
     for (SqlTableOption option : declarations) {
-      String key = option.getKeyString().toLowerCase(Locale.ROOT);
+      String key = getOptionKey(option);
       List<String> allowedValues = OPTION_VALUES.getOrDefault(key, IGNORED_OPTION_VALUES.get(key));
       if (allowedValues == null) {
         unknownOptions.add(option);
@@ -332,14 +375,15 @@ final class TableBinder {
 
   private static void addOption(
       Map<String, String> options, SqlTableOption option, List<String> allowedValues) {
-    String key = option.getKeyString().toLowerCase(Locale.ROOT);
+    String key = getOptionKey(option);
     String value = option.getValueString().toLowerCase(Locale.ROOT);
     if (!allowedValues.contains(value)) {
       throw new SqlException(
           option.getValue(),
           "option '%s' is '%s', expected one of %s".formatted(key, value, allowedValues));
     }
-    if (options.put(key, value) != null) {
+    String earlier = options.put(key, value);
+    if (earlier != null && !(key.equals("format") && earlier.equals(value))) {
       throw new SqlException(option.getKey(), "option '" + key + "' is set twice");
     }
   }

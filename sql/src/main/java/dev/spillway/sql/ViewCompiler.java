@@ -143,6 +143,7 @@ record ViewCompiler(UserFunctions userFunctions) {
         table.atLeastOnce(),
         table.epochUnit(),
         columns,
-        computedColumns);
+        computedColumns,
+        table.primaryKey());
   }
 }

@@ -143,9 +143,14 @@ class RefusalTest {
       CREATE TABLE t (^a MAP<INT, INT>) --> the keys of a MAP must be STRING
       CREATE TABLE t (^a DECIMAL(39, 2)) --> a precision from 1 to 38
       CREATE TABLE t (a TIMESTAMP(3), ^WATERMARK FOR a AS a) --> WATERMARK is not supported
-      CREATE TABLE t (a INT, PRIMARY KEY (^a) NOT ENFORCED) --> PRIMARY KEY and UNIQUE are not supported
+      CREATE TABLE t (a INT, UNIQUE (^a) NOT ENFORCED) --> UNIQUE is not supported
+      CREATE TABLE t (a INT, PRIMARY KEY (^b) NOT ENFORCED) --> unknown column b
+      CREATE TABLE t (a DOUBLE, PRIMARY KEY (^a) NOT ENFORCED) --> cannot be in a PRIMARY KEY
+      CREATE TABLE t (a INT, PRIMARY KEY (a, ^a) NOT ENFORCED) --> names column a twice
+      CREATE TABLE t (a INT PRIMARY KEY NOT ENFORCED, b INT, PRIMARY KEY (^b) NOT ENFORCED) --> one PRIMARY KEY
+      ^CREATE TABLE t (a INT) WITH ('format' = 'debezium-json') --> needs a PRIMARY KEY
       CREATE TABLE t (a INT) WITH (^'connector' = 'kafka') --> unknown option 'connector'
-      CREATE TABLE t (a INT) WITH ('format' = ^'avro') --> expected one of [json]
+      CREATE TABLE t (a INT) WITH ('format' = ^'avro') --> expected one of [json, debezium-json]
       ^CREATE TABLE t LIKE events --> LIKE and AS are not supported
       CREATE TABLE t (a INT) ^CREATE TABLE u (a INT) --> end the previous statement with a semicolon
       CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar

@@ -65,9 +65,14 @@ final class EventSender {
   private @Nullable CommandException failure;
 
   EventSender(ApiClient client, String table) {
+    this(client, table, false);
+  }
+
+  /** With {@code isOrdered}, a request is sent only after the previous one has committed. */
+  EventSender(ApiClient client, String table, boolean isOrdered) {
     this.client = client;
     this.path = "/v1/tables/" + ApiClient.encodeComponent(table) + "/events";
-    for (int i = 0; i < PRODUCER_COUNT; i++) {
+    for (int i = 0; i < (isOrdered ? 1 : PRODUCER_COUNT); i++) {
       producers.add(Thread.ofPlatform().daemon().name("producer-" + i).start(this::runProducer));
     }
   }

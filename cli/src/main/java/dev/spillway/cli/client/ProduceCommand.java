@@ -2,6 +2,7 @@ package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.server.http.ingest.EventReader;
 import dev.spillway.server.http.ingest.StrictGzipInputStream;
 import java.io.IOException;
@@ -64,9 +65,10 @@ public final class ProduceCommand extends ClientCommand {
         throw InputFiles.createReadFailure(file, new NoSuchFileException(file.toString()));
       }
     }
-    client.getJson("/v1/tables/" + ApiClient.encodeComponent(table));
+    JsonNode definition = client.getJson("/v1/tables/" + ApiClient.encodeComponent(table));
     long startNanos = System.nanoTime();
-    EventSender sender = new EventSender(client, table);
+    // In a keyed table, a later line must replace an earlier one.
+    EventSender sender = new EventSender(client, table, !definition.path("primary_key").isEmpty());
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ = timer.scheduleAtFixedRate(() -> printProgress(sender), 1, 1, TimeUnit.SECONDS);
       sendFiles(sender);

@@ -53,8 +53,16 @@ public final class StatusCommand extends ClientCommand {
             window -> getOutput().println("damaged: " + SkipWindowsCommand.formatWindow(window)));
     JsonNode catalog = client.getJson("/v1/catalog");
     printTable(
-        List.of("TABLE", "DELIVERY"), catalog.path("tables"), selectFields("name", "delivery"));
+        List.of("TABLE", "DELIVERY", "PRIMARY_KEY", "STORED_BYTES"),
+        catalog.path("tables"),
+        table -> formatTable(table, status));
     for (JsonNode table : status.path("tables")) {
+      if (table.path("skipped_change_count").asLong() > 0) {
+        getOutput()
+            .printf(
+                "skipped: %s lost changes of table %s; load its rows again%n",
+                table.path("skipped_change_count"), table.path("name").asText());
+      }
       if (table.hasNonNull("refusal_reason")) {
         getOutput().println("refused: " + table.path("refusal_reason").asText());
       }
@@ -81,19 +89,32 @@ public final class StatusCommand extends ClientCommand {
         List.of("FUNCTION", "METHOD"), catalog.path("functions"), selectFields("name", "method"));
   }
 
-  /** A view that was created between the two requests has no status. */
+  private static List<String> formatTable(JsonNode table, JsonNode status) {
+    List<String> keyColumns =
+        table.path("primary_key").valueStream().map(JsonNode::asText).toList();
+    JsonNode storedBytes = findByName(status.path("tables"), table).path("stored_bytes");
+    return List.of(
+        table.path("name").asText(),
+        table.path("delivery").asText(),
+        keyColumns.isEmpty() ? "-" : String.join(",", keyColumns),
+        storedBytes.isNumber() ? storedBytes.asText() : "-");
+  }
+
+  /** A definition that was created between the two requests has no status. */
+  private static JsonNode findByName(JsonNode statuses, JsonNode definition) {
+    return statuses
+        .valueStream()
+        .filter(other -> other.path("name").equals(definition.path("name")))
+        .findAny()
+        .orElse(MissingNode.getInstance());
+  }
+
   private static List<String> formatView(JsonNode view, JsonNode status) {
     List<String> cells =
         new ArrayList<>(
             selectFields("name", "table", "window_kind", "window_size_ms", "window_ms")
                 .apply(view));
-    JsonNode load =
-        status
-            .path("views")
-            .valueStream()
-            .filter(other -> other.path("name").equals(view.path("name")))
-            .findAny()
-            .orElse(MissingNode.getInstance());
+    JsonNode load = findByName(status.path("views"), view);
     cells.addAll(selectFields("row_count", "state_bytes").apply(load));
     cells.add(
         String.join(" > ", load.path("stages").valueStream().map(JsonNode::asText).toList())

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +53,7 @@ final class Speculator {
     List<ViewDefinition> views = slice.plan().views();
     if (remainingMillis <= 0
         || views.stream().noneMatch(view -> isDue(view.window(), slice, remainingMillis))
-        || views.stream().anyMatch(Speculator::readsArrivalTime)) {
+        || views.stream().anyMatch(Speculator::readsCommitPosition)) {
       return;
     }
     List<InputBatch> tableBatches = new ArrayList<>();
@@ -105,8 +106,11 @@ final class Speculator {
             <= Math.clamp(window.stepMillis() / STEP_DIVISOR, MIN_LEAD_MILLIS, MAX_LEAD_MILLIS);
   }
 
-  private static boolean readsArrivalTime(ViewDefinition view) {
+  private static boolean readsCommitPosition(ViewDefinition view) {
+    Predicate<Expression> isPosition =
+        leaf ->
+            leaf == Expression.Variable.ARRIVAL_TIME || leaf == Expression.Variable.RECORD_OFFSET;
     return view.listRecordExpressions().stream()
-        .anyMatch(expression -> expression.containsMatch(Expression.Variable.ARRIVAL_TIME::equals));
+        .anyMatch(expression -> expression.containsMatch(isPosition));
   }
 }

@@ -6,7 +6,6 @@ import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.Compaction;
 import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.StateLog;
 import dev.spillway.transport.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,9 +40,7 @@ public final class Compactor {
         iterator.remove();
       }
     }
-    for (StateLog log : context.getState().getWindows().getStateLogs()) {
-      log.findCompaction().ifPresent(this::openOwnTasks);
-    }
+    context.getState().getWindows().listCompactions().forEach(this::openOwnTasks);
     tasks.values().forEach(CompactionTask::resume);
     sender.updateQuota(
         outputId -> context.getState().getWindows().findNextWindowStart(outputId).isEmpty());

@@ -6,14 +6,16 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decompresses a Kafka record batch into an arena and locates its record values. The framing of
  * every record is checked before any is returned, so all ranges of a batch reach the same verdict.
- * Record keys, timestamps, offset deltas and headers are ignored.
+ * Timestamps, offset deltas and headers are ignored.
  */
 public final class RecordBatchReader {
-  /** The result of {@link #getValue} for a record whose value is null. */
+  /** The slice of a value or key that is null. */
   public static final long NULL_VALUE = -1;
 
   private static final int MAX_VARINT_BYTES = 10;
@@ -21,6 +23,10 @@ public final class RecordBatchReader {
   private final ByteArena arena;
   private final int maxBytes;
   private long[] values = new long[256];
+
+  /** The keys of the same records. It is null unless they are located. */
+  private long @Nullable [] keys;
+
   private int position;
   private int nullKeyCount;
 
@@ -31,6 +37,11 @@ public final class RecordBatchReader {
   RecordBatchReader(ByteArena arena, int maxBytes) {
     this.arena = arena;
     this.maxBytes = maxBytes;
+  }
+
+  /** Makes {@link #read} locate the records' keys too. */
+  public void enableKeys() {
+    keys = new long[values.length];
   }
 
   /**
@@ -54,7 +65,8 @@ public final class RecordBatchReader {
       int actualCount =
           (attributes & BatchFormat.LINES_FLAG) == 0
               ? locateValues(start, firstRecord, recordCount)
-              : locateLines(start, firstRecord, recordCount);
+              : locateLines(
+                  start, firstRecord, recordCount, (attributes & BatchFormat.KEYS_FLAG) != 0);
       if (actualCount != declaredCount) {
         throw new DataException(
             "batch declares " + declaredCount + " records but holds " + actualCount);
@@ -68,6 +80,11 @@ public final class RecordBatchReader {
   /** Returns the arena slice of record {@code firstRecord + index}, or {@link #NULL_VALUE}. */
   public long getValue(int index) {
     return values[index];
+  }
+
+  /** As {@link #getValue}, for the key. It needs {@link #enableKeys}. */
+  public long getKey(int index) {
+    return Objects.requireNonNull(keys)[index];
   }
 
   /** Returns how many records of the latest Kafka batch have no key. */
@@ -101,34 +118,43 @@ public final class RecordBatchReader {
       readVarLong(bytes, index); // timestamp delta
       readVarLong(bytes, index); // offset delta
       int keyLength = readLength(bytes, recordEnd, -1, index);
+      long key = keyLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, keyLength);
       position += Math.max(keyLength, 0);
       nullKeyCount += keyLength < 0 ? 1 : 0;
       int valueLength = readLength(bytes, recordEnd - 1, -1, index); // A header count follows.
       long value = valueLength < 0 ? NULL_VALUE : ByteArena.createSlice(position, valueLength);
-      storeIfInRange(index - firstRecord, recordCount, value);
+      storeIfInRange(index - firstRecord, recordCount, key, value);
       position = recordEnd;
     }
     return index;
   }
 
   /** Returns the number of lines. The last one needs no line end. */
-  private int locateLines(int start, int firstRecord, int recordCount) {
+  private int locateLines(int start, int firstRecord, int recordCount, boolean areKeys) {
     int index = 0;
     for (int lineStart = start; lineStart < arena.getSize(); index++) {
       int lineEnd = LineEnds.findFirst(arena.getArray(), lineStart, arena.getSize());
+      long line = ByteArena.createSlice(lineStart, lineEnd - lineStart);
       storeIfInRange(
-          index - firstRecord, recordCount, ByteArena.createSlice(lineStart, lineEnd - lineStart));
+          index - firstRecord,
+          recordCount,
+          areKeys ? line : NULL_VALUE,
+          areKeys ? NULL_VALUE : line);
       lineStart = lineEnd + 1;
     }
     return index;
   }
 
-  private void storeIfInRange(int rangeIndex, int recordCount, long value) {
+  private void storeIfInRange(int rangeIndex, int recordCount, long key, long value) {
     if (rangeIndex >= 0 && rangeIndex < recordCount) {
       if (rangeIndex == values.length) {
         values = Arrays.copyOf(values, 2 * rangeIndex);
+        keys = keys == null ? null : Arrays.copyOf(keys, values.length);
       }
       values[rangeIndex] = value;
+      if (keys != null) {
+        keys[rangeIndex] = key;
+      }
     }
   }
 

@@ -50,6 +50,32 @@ final class ConnectSchema {
     cursor = new JsonCursor(arena);
   }
 
+  /** Returns the payload of a valid object that has only a schema and a payload, or else -1. */
+  static long findPayload(JsonCursor cursor, long object) {
+    long payload = -1;
+    boolean hasSchema = false;
+    cursor.open(object);
+    while (cursor.advance()) {
+      switch (cursor.arena.getString(cursor.getName())) {
+        case Envelope.SCHEMA_NAME -> hasSchema = true;
+        case "payload" -> payload = cursor.getValue();
+        default -> {
+          return -1;
+        }
+      }
+    }
+    return hasSchema ? payload : -1;
+  }
+
+  /** Returns the payload of {@code envelope}, with the values that {@code type} reads converted. */
+  static long convertEnvelope(JsonCursor cursor, long envelope, DataType type) {
+    long payload = cursor.findMember(envelope, "payload");
+    ConnectSchema schema =
+        new ConnectSchema(cursor.arena, cursor.findMember(envelope, Envelope.SCHEMA_NAME));
+    long converted = schema.convertDeclaredPayload(payload, type);
+    return converted < 0 ? payload : cursor.findMember(converted, "payload");
+  }
+
   /** Returns the slice of {@code payload} with the values that {@code rowType} reads converted. */
   long convertPayload(long payload, DataType rowType) {
     // A Debezium envelope has the row in its member after, unless the table declares that.

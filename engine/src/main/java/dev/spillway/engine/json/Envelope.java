@@ -176,7 +176,8 @@ final class Envelope {
       throw new DataException(
           "the Debezium event has op "
               + arena.getString(getValue(OPERATION_NAME))
-              + "; only \"c\" and \"r\" are new events. To read others, declare the columns op and after");
+              + "; only \"c\" and \"r\" are new events. To read others, declare the columns op and after"
+              + ", or a PRIMARY KEY and 'format' = 'debezium-json'");
     }
     return getObject("after");
   }

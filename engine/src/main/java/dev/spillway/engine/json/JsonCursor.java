@@ -2,6 +2,7 @@ package dev.spillway.engine.json;
 
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
+import java.nio.charset.StandardCharsets;
 
 /** Iterates over the elements or members of a valid JSON array or object in an arena. */
 public sealed class JsonCursor permits CollectionCursor {
@@ -135,7 +136,15 @@ public sealed class JsonCursor permits CollectionCursor {
     return value;
   }
 
-  /** As {@link #findMember}, for a name in any letter case. */
+  long findMember(long object, String name) {
+    int arenaSize = arena.getSize();
+    arena.append(name.getBytes(StandardCharsets.UTF_8));
+    long value = findMember(object, arena.getSliceFrom(arenaSize));
+    arena.setSize(arenaSize);
+    return value;
+  }
+
+  /** As {@link #findMember(long, long)}, for a name in any letter case. */
   public long findMemberIgnoringCase(long object, String name) {
     String foldedName = JsonMember.foldCase(name);
     long value = -1;

@@ -41,10 +41,10 @@ public final class JsonDecoder {
   /** Each envelope can add a converted copy of the record to the arena. */
   static final int MAX_ENVELOPE_DEPTH = 4;
 
-  private static final int BYTE_ORDER_MARK = 0xBFBBEF;
+  static final int BYTE_ORDER_MARK = 0xBFBBEF;
 
   /** The byte 0 and a schema id, which Confluent's serializers put before the JSON. */
-  private static final int REGISTRY_HEADER_BYTES = 5;
+  static final int REGISTRY_HEADER_BYTES = 5;
 
   private static final String ONE_OBJECT_RULE = "a record must hold one JSON object";
 

@@ -73,6 +73,9 @@ public record Catalog(
 
   /** Returns the plan of {@code table} with all of its views. */
   public TablePlan getTablePlan(TableDefinition table) {
+    if (table.isKeyed()) {
+      return new TablePlan(table, List.of(RowView.create(table)));
+    }
     return new TablePlan(
         table, views.stream().filter(view -> view.tableId() == table.id()).toList());
   }

@@ -102,10 +102,17 @@ public sealed interface Expression {
     /** The Kafka partition of the record. */
     RECORD_PARTITION,
     /** The offset of the record. Like its arrival time, it is known only after its commit. */
-    RECORD_OFFSET;
+    RECORD_OFFSET,
+    /** In a {@link RowView}, the text of the key that the record changes. */
+    ROW_KEY,
+    /** In a {@link RowView}, the key's new row as a JSON object, or no text if it is deleted. */
+    ROW_TEXT;
 
     @Override
     public DataType type() {
+      if (this == ROW_KEY || this == ROW_TEXT) {
+        return DataType.STRING;
+      }
       return this == ROW_NUMBER || this == RECORD_PARTITION || this == RECORD_OFFSET
           ? DataType.BIGINT
           : DataType.TIMESTAMP;

@@ -3,11 +3,12 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * An input stream.
+ * An input stream, or with a {@code primaryKey} a keyed table.
  *
  * @param sql the CREATE TABLE statement, and the ALTER TABLE statements since
  * @param atLeastOnce whether producers without idempotence are accepted
@@ -22,7 +23,9 @@ public record TableDefinition(
     boolean atLeastOnce,
     EpochUnit epochUnit,
     List<Column> columns,
-    List<NamedExpression> computedColumns) {
+    List<NamedExpression> computedColumns,
+    Optional<PrimaryKey> primaryKey) {
+
   /** A table that declares one of these reads the envelope itself, not the event in it. */
   private static final List<String> ENVELOPE_MEMBERS =
       List.of("schema", "payload", "before", "after", "op");
@@ -32,7 +35,19 @@ public record TableDefinition(
     computedColumns = List.copyOf(computedColumns);
   }
 
-  /** Creates a table that declares no {@code epochUnit}. */
+  /** Creates an input stream. */
+  public TableDefinition(
+      int id,
+      String name,
+      String sql,
+      boolean atLeastOnce,
+      EpochUnit epochUnit,
+      List<Column> columns,
+      List<NamedExpression> computedColumns) {
+    this(id, name, sql, atLeastOnce, epochUnit, columns, computedColumns, Optional.empty());
+  }
+
+  /** Creates an input stream that declares no {@code epochUnit}. */
   public TableDefinition(
       int id,
       String name,
@@ -41,6 +56,17 @@ public record TableDefinition(
       List<Column> columns,
       List<NamedExpression> computedColumns) {
     this(id, name, sql, atLeastOnce, EpochUnit.AUTO, columns, computedColumns);
+  }
+
+  public boolean isKeyed() {
+    return primaryKey.isPresent();
+  }
+
+  /** Returns the columns of the primary key, in its order. */
+  public List<Column> listKeyColumns() {
+    return primaryKey.orElseThrow().columnNames().stream()
+        .flatMap(key -> columns.stream().filter(column -> column.path().equals(List.of(key))))
+        .toList();
   }
 
   /** Returns whether this table reads the same values into the columns of {@code earlier}. */
@@ -67,13 +93,14 @@ public record TableDefinition(
   }
 
   public TableDefinition withComputedColumns(List<NamedExpression> otherColumns) {
-    return new TableDefinition(id, name, sql, atLeastOnce, epochUnit, columns, otherColumns);
+    return new TableDefinition(
+        id, name, sql, atLeastOnce, epochUnit, columns, otherColumns, primaryKey);
   }
 
   /** Returns a copy with another id and statement. */
   public TableDefinition withIdentity(int otherId, String otherSql) {
     return new TableDefinition(
-        otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns);
+        otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns, primaryKey);
   }
 
   public void writeTo(WireWriter writer) {
@@ -84,6 +111,7 @@ public record TableDefinition(
     writer.writeEnum(epochUnit);
     writer.writeList(columns, Column::writeTo);
     writer.writeList(computedColumns, NamedExpression::writeTo);
+    writer.writeOptional(primaryKey, PrimaryKey::writeTo);
   }
 
   public static TableDefinition readFrom(WireReader reader) {
@@ -94,6 +122,7 @@ public record TableDefinition(
         reader.readBoolean(),
         reader.getVersion() > 3 ? reader.readEnum(EpochUnit.values()) : EpochUnit.AUTO,
         reader.readList(Column::readFrom),
-        reader.readList(NamedExpression::readFrom));
+        reader.readList(NamedExpression::readFrom),
+        reader.getVersion() > 3 ? reader.readOptional(PrimaryKey::readFrom) : Optional.empty());
   }
 }

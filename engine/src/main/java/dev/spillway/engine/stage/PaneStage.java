@@ -9,7 +9,7 @@ import dev.spillway.engine.spill.BlockStore;
 import java.util.List;
 
 /** Merges a part of a longer window, and commits its unfinalized groups. */
-final class PaneStage extends ViewStage implements Stage.Committing {
+sealed class PaneStage extends ViewStage implements Stage.Committing permits ChangeStage {
   PaneStage(String name, ViewDefinition view, StageInput input) {
     super(name, view, input);
   }

@@ -1,5 +1,6 @@
 package dev.spillway.engine.stage;
 
+import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,6 +17,9 @@ public record StageGraph(List<Stage> stages) {
 
   /** With running state, this is the graph of one step. */
   public static StageGraph forWindow(ViewDefinition view) {
+    if (RowView.isRowView(view)) {
+      return forGroups(new ChangeStage("changes", view, new StageInput.Units(), true), view);
+    }
     return view.window().hasRunningState()
         ? forRows(view.withFinishedAggregates(), new StageInput.State())
         : forRows(view, new StageInput.Units(), new StageInput.Panes());
@@ -40,6 +44,13 @@ public record StageGraph(List<Stage> stages) {
 
   public static StageGraph forCompaction(ViewDefinition view) {
     return forGroups(new PaneStage("compaction", view, new StageInput.Segments()), view);
+  }
+
+  /** With {@code hasEarlierChanges}, the inputs do not begin with the table's first segment. */
+  public static StageGraph forTableCompaction(ViewDefinition rowView, boolean hasEarlierChanges) {
+    return forGroups(
+        new ChangeStage("compaction", rowView, new StageInput.Segments(), hasEarlierChanges),
+        rowView);
   }
 
   private static StageGraph forGroups(PaneStage stage, ViewDefinition view) {

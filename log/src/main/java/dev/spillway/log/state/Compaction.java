@@ -1,13 +1,16 @@
 package dev.spillway.log.state;
 
-import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.Function;
 
 /**
- * Replaces consecutive segments of a {@link StateLog} by one. It reads only committed chunks, so it
- * needs no running state, and no step waits for it.
+ * Replaces consecutive segments of a {@link StateLog} or {@link TableLog} by one. It reads only
+ * committed chunks, so it needs no running state, and no step waits for it.
  */
 public final class Compaction extends PendingWindow {
   private final ViewDefinition view;
@@ -24,21 +27,17 @@ public final class Compaction extends PendingWindow {
 
   /** All {@code inputs} must have the same key groups. */
   Compaction(ViewDefinition view, Kind kind, List<StateSegment> inputs) {
-    this(view, kind, inputs, inputs.getFirst().startMillis(), inputs.getFirst().keyGroups());
+    this(view, kind, inputs, StageGraph.forCompaction(view));
   }
 
-  private Compaction(
-      ViewDefinition view,
-      Kind kind,
-      List<StateSegment> inputs,
-      long startMillis,
-      KeyGroups keyGroups) {
+  Compaction(ViewDefinition view, Kind kind, List<StateSegment> inputs, StageGraph graph) {
     super(
-        new IntervalId.Compaction(view.getOutputId(), startMillis, inputs.getLast().endMillis()),
-        startMillis,
+        new IntervalId.Compaction(
+            view.getOutputId(), inputs.getFirst().startMillis(), inputs.getLast().endMillis()),
+        inputs.getFirst().startMillis(),
         inputs.getLast().endMillis(),
-        keyGroups,
-        StageGraph.forCompaction(view));
+        inputs.getFirst().keyGroups(),
+        graph);
     this.view = view;
     this.kind = kind;
     this.inputs = List.copyOf(inputs);
@@ -66,5 +65,28 @@ public final class Compaction extends PendingWindow {
   @Override
   public long getRecordCount() {
     return inputs.stream().mapToLong(StateSegment::recordCount).sum();
+  }
+
+  /** Releases the chunks that it has produced, when it is cancelled. */
+  void releaseResults(ChunkTable chunks) {
+    listResultChunks().stream()
+        .flatMap(result -> result.chunk().stream())
+        .forEach(chunk -> chunks.release(chunk.chunkId()));
+  }
+
+  void writeSpanAndProgress(WireWriter writer) {
+    writeProgress(writer.writeVarLong(startMillis()).writeVarLong(endMillis()));
+  }
+
+  /** Reads what {@link #writeSpanAndProgress} wrote. The inputs are among {@code segments}. */
+  static Compaction readSpanAndProgress(
+      WireReader reader,
+      NavigableMap<Long, StateSegment> segments,
+      Function<List<StateSegment>, Compaction> factory) {
+    Compaction compaction =
+        factory.apply(
+            List.copyOf(segments.subMap(reader.readVarLong(), reader.readVarLong()).values()));
+    compaction.readProgress(reader);
+    return compaction;
   }
 }

@@ -54,6 +54,14 @@ public record LostInput(SequencerState state) {
 
   /** Returns why the input of {@code table} must be refused. */
   public Optional<Refusal> findRefusal(TableDefinition table) {
+    if (hasUnreadableRows(table.id())) {
+      return Optional.of(
+          Refusal.forOneNode(
+              table.id(),
+              Refusal.Cause.LOST_DATA,
+              "table %s: some of its rows are on no running node; start their replicas, restore a backup, or drop the table and load it again"
+                  .formatted(table.name())));
+    }
     return streamClosedIntervals()
         .filter(interval -> interval.getWindow().tableId() == table.id())
         .filter(interval -> findDamage(interval) == Damage.INPUT)
@@ -65,6 +73,14 @@ public record LostInput(SequencerState state) {
                     Refusal.Cause.LOST_DATA,
                     "table %s: unpublished windows need data that no running node has; start its replicas, or give up those windows with: spillway skip windows %s"
                         .formatted(table.name(), table.name())));
+  }
+
+  /** Such rows cannot be skipped. They stop the compactions, so further changes would pile up. */
+  private boolean hasUnreadableRows(int tableId) {
+    return state.getChunks().hasUnreadableChunks(state.getMembership())
+        && state.getWindows().findTableLog(tableId).stream()
+            .flatMap(TableLog::streamChunkIds)
+            .anyMatch(this::isUnreadable);
   }
 
   /** Applies {@link Command.SkipWindows}, and returns whether it has skipped any window. */

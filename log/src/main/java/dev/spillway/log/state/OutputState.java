@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
+import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The window progress of one view, or of one table's dead letters. */
+/** The window progress of one view, of a keyed table's changes, or of a table's dead letters. */
 final class OutputState {
   private static final int MAX_STEPS_AHEAD = 16;
 
@@ -40,6 +41,9 @@ final class OutputState {
 
   /** It exists from the first version with running state. */
   private @Nullable StateLog stateLog;
+
+  /** The rows of a keyed table, which take the place of its published windows. */
+  private final @Nullable TableLog tableLog;
 
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
@@ -223,6 +227,7 @@ final class OutputState {
     this.name = name;
     versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
+    tableLog = version.view.filter(RowView::isRowView).isPresent() ? new TableLog(this) : null;
   }
 
   /** Returns an output whose first window starts at or after {@code earliestMillis}. */
@@ -234,8 +239,18 @@ final class OutputState {
         id, name, version.withStateStart(lacksInput ? startMillis : 0), startMillis);
   }
 
+  Optional<TableLog> findTableLog() {
+    return Optional.ofNullable(tableLog);
+  }
+
   Optional<StateLog> findStateLog() {
     return Optional.ofNullable(stateLog);
+  }
+
+  Optional<Compaction> findCompaction() {
+    return tableLog != null
+        ? tableLog.findCompaction()
+        : findStateLog().flatMap(StateLog::findCompaction);
   }
 
   /** Creates the log once a version needs it. */
@@ -438,9 +453,18 @@ final class OutputState {
                       getWindowEnd(start),
                       stateLog,
                       stateLog.getHolders().getPlacement());
+              // Any segments of a keyed table can be compacted together, so its key groups never
+              // change.
               case OutputId.Rows _ ->
                   new ViewWindow(
-                      id, name, getVersion(start), start, getWindowEnd(start), keyGroups);
+                      id,
+                      name,
+                      getVersion(start),
+                      start,
+                      getWindowEnd(start),
+                      tableLog == null
+                          ? keyGroups
+                          : KeyGroups.onePerPartition(keyGroups.partitionCount()));
               case OutputId.DeadLetters(int tableId) ->
                   new DeadLetterWindow(tableId, name, start, keyGroups);
             });
@@ -496,6 +520,7 @@ final class OutputState {
       output.stateLog = new StateLog(output, keyGroups);
       output.stateLog.restore(reader);
     }
+    output.findTableLog().ifPresent(log -> log.restore(reader));
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       long startMillis = reader.readVarLong();
       int keyGroupCount =
@@ -516,6 +541,7 @@ final class OutputState {
           writer.writeVarLong(startMillis);
         });
     writer.writeVarLong(nextWindowStart).writeOptional(findStateLog(), StateLog::writeTo);
+    findTableLog().ifPresent(log -> log.writeTo(writer));
     writer.writeList(
         pendingWindows.values(),
         (window, output) ->

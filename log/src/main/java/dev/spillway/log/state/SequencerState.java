@@ -620,6 +620,10 @@ public final class SequencerState {
               + " does not exist");
     }
     table.skipTo(batch.partition(), results.getLostHistory().minOffset());
+    if (windows.findTableLog(batch.tableId()).isPresent()) {
+      // Offsets order the changes of a keyed table, whichever partitions they are in.
+      table.skipTo(batch.partition(), table.getMaxEndOffset());
+    }
     AppendResult outcome =
         deduplication.sequence(
             batch, incarnation, table.getEndOffset(batch.partition()), timeMillis, entryVersion);

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.EarlierColumns;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +27,7 @@ final class SlicePlanCodec {
           CatalogChange.between(basesByTableId.getOrDefault(tableId, catalog), next)
               .writeTo(output.writeVarInt(tableId));
           output.writeList(plan.earlierColumns(), EarlierColumns::writeTo);
-          basesByTableId.put(tableId, next);
+          addBase(basesByTableId, next);
         });
   }
 
@@ -40,11 +41,19 @@ final class SlicePlanCodec {
           int tableId = input.readVarInt();
           Catalog next =
               CatalogChange.readFrom(input).applyTo(basesByTableId.getOrDefault(tableId, catalog));
-          basesByTableId.put(tableId, next);
+          addBase(basesByTableId, next);
           return new TablePlan(
               next.tables().getFirst(),
               next.views(),
               input.getVersion() > 6 ? input.readList(EarlierColumns::readFrom) : List.of());
         });
+  }
+
+  /** A difference names a kept definition by its id, which a keyed table shares with its view. */
+  private static void addBase(Map<Integer, Catalog> basesByTableId, Catalog plan) {
+    TableDefinition table = plan.tables().getFirst();
+    if (!table.isKeyed()) {
+      basesByTableId.put(table.id(), plan);
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -229,9 +230,7 @@ public final class StateLog {
   /** The inputs of a compaction stay until all of them can be deleted. */
   void deleteBefore(long timeMillis, ChunkTable chunks) {
     if (compaction != null && compaction.endMillis() <= timeMillis) {
-      compaction.listResultChunks().stream()
-          .flatMap(result -> result.chunk().stream())
-          .forEach(chunk -> chunks.release(chunk.chunkId()));
+      compaction.releaseResults(chunks);
       compaction = null;
     }
     long limitMillis =
@@ -248,12 +247,11 @@ public final class StateLog {
     planner.restore(reader);
     hasNewPane = reader.readBoolean();
     if (reader.readBoolean()) {
+      ViewDefinition view = findStepFrom(0).orElseThrow().view();
+      Compaction.Kind kind = reader.readEnum(Compaction.Kind.values());
       compaction =
-          new Compaction(
-              findStepFrom(0).orElseThrow().view(),
-              reader.readEnum(Compaction.Kind.values()),
-              List.copyOf(segments.subMap(reader.readVarLong(), reader.readVarLong()).values()));
-      compaction.readProgress(reader);
+          Compaction.readSpanAndProgress(
+              reader, segments, inputs -> new Compaction(view, kind, inputs));
     }
   }
 
@@ -264,9 +262,7 @@ public final class StateLog {
     planner.writeTo(writer);
     writer.writeBoolean(hasNewPane).writeBoolean(compaction != null);
     if (compaction != null) {
-      writer.writeEnum(compaction.getKind());
-      writer.writeVarLong(compaction.startMillis()).writeVarLong(compaction.endMillis());
-      compaction.writeProgress(writer);
+      compaction.writeSpanAndProgress(writer.writeEnum(compaction.getKind()));
     }
   }
 }

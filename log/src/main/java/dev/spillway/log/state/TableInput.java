@@ -51,6 +51,10 @@ final class TableInput {
     return endOffsets[partition];
   }
 
+  long getMaxEndOffset() {
+    return Arrays.stream(endOffsets).max().orElse(0);
+  }
+
   /** Raises the end offset of {@code partition} to at least {@code minOffset}. */
   void skipTo(int partition, long minOffset) {
     endOffsets[partition] = Math.max(endOffsets[partition], minOffset);

@@ -91,6 +91,11 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
         contents.add("running state of " + log.getName());
       }
     }
+    for (TableLog log : state.getWindows().listTableLogs()) {
+      if (log.streamChunkIds().anyMatch(isLost)) {
+        contents.add("rows of table " + log.getName());
+      }
+    }
     for (ResultStream stream : state.getResults().getStreams()) {
       for (ResultHistory history : stream.getHistories().values()) {
         if (hasLostResults && history.streamChunkIds().anyMatch(isLost)) {

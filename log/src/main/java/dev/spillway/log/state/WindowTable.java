@@ -5,6 +5,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -50,6 +51,9 @@ public final class WindowTable {
   private final NavigableMap<Integer, OutputState> deadLetters =
       new TreeMap<>(Comparator.reverseOrder());
 
+  /** The outputs of the {@link RowView}s, by table id. */
+  private final NavigableMap<Integer, OutputState> keyedTables = new TreeMap<>();
+
   private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
@@ -93,8 +97,8 @@ public final class WindowTable {
       case IntervalId.Pane pane ->
           findWindow(pane.window()).flatMap(whole -> whole.findPane(pane.endMillis()));
       case IntervalId.Compaction _ ->
-          findStateLog(id.outputId().definitionId())
-              .flatMap(StateLog::findCompaction)
+          findOutput(id.outputId())
+              .flatMap(OutputState::findCompaction)
               .filter(compaction -> compaction.getId().equals(id))
               .map(PendingInterval.class::cast);
     };
@@ -112,6 +116,24 @@ public final class WindowTable {
 
   public Optional<StateLog> findStateLog(int viewId) {
     return Optional.ofNullable(views.get(viewId)).flatMap(OutputState::findStateLog);
+  }
+
+  /** Returns the rows of a keyed table. */
+  public Optional<TableLog> findTableLog(int tableId) {
+    return Optional.ofNullable(keyedTables.get(tableId)).flatMap(OutputState::findTableLog);
+  }
+
+  public List<TableLog> listTableLogs() {
+    return keyedTables.values().stream().flatMap(output -> output.findTableLog().stream()).toList();
+  }
+
+  /** Returns the compactions of running state and of keyed tables that are in progress. */
+  public List<Compaction> listCompactions() {
+    return Stream.concat(
+            stateLogs.stream().map(StateLog::findCompaction),
+            listTableLogs().stream().map(TableLog::findCompaction))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** Follows the nodes' reports and the membership, after the commands of an entry. */
@@ -187,7 +209,10 @@ public final class WindowTable {
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
     for (OutputState output : listOutputs()) {
-      boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
+      // Nobody waits for a window of a keyed table that has no changes.
+      if (output.findTableLog().isEmpty() || !output.getPendingWindows().isEmpty()) {
+        boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
+      }
     }
     return boundary;
   }
@@ -198,18 +223,20 @@ public final class WindowTable {
 
   private Map<Integer, OutputState> getOutputsLike(OutputId outputId) {
     return switch (outputId) {
-      case OutputId.Rows _ -> views;
+      case OutputId.Rows(int id) -> keyedTables.containsKey(id) ? keyedTables : views;
       case OutputId.DeadLetters _ -> deadLetters;
     };
   }
 
   private void putOutput(OutputState output) {
-    getOutputsLike(output.getId()).put(output.getId().definitionId(), output);
+    Map<Integer, OutputState> outputs =
+        output.findTableLog().isPresent() ? keyedTables : getOutputsLike(output.getId());
+    outputs.put(output.getId().definitionId(), output);
   }
 
   /** Takes a new lost interval out of the windows of all views. */
   void applyLostHistory() {
-    views.values().forEach(view -> view.setLostHistory(results.getLostHistory()));
+    listOutputs().forEach(output -> output.setLostHistory(results.getLostHistory()));
   }
 
   /** Returns whether a dropped view with the name of this one had a gap at {@code offset}. */
@@ -221,6 +248,7 @@ public final class WindowTable {
 
   List<OutputState> listOutputs() {
     List<OutputState> outputs = new ArrayList<>(deadLetters.values());
+    outputs.addAll(keyedTables.values());
     outputs.addAll(views.values());
     return outputs;
   }
@@ -249,6 +277,15 @@ public final class WindowTable {
             table.name(),
             OutputState.Version.forDeadLetters(table, settings),
             nowMillis);
+        if (table.isKeyed()) {
+          ViewDefinition view = RowView.create(table);
+          addOutput(
+              view.getOutputId(),
+              view.name(),
+              OutputState.Version.forView(view, settings),
+              nowMillis);
+          findOutput(view.getOutputId()).orElseThrow().setLostHistory(results.getLostHistory());
+        }
       }
     }
     if (entryVersion > 4) {
@@ -278,6 +315,13 @@ public final class WindowTable {
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
+    for (OutputState output : List.copyOf(keyedTables.values())) {
+      if (isDropped(output)) {
+        keyedTables.remove(output.getId().definitionId());
+        output.getPendingWindows().values().forEach(this::discard);
+        output.findTableLog().orElseThrow().delete(chunks);
+      }
+    }
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
     for (OutputState output : List.copyOf(views.values())) {
       int viewId = output.getId().definitionId();
@@ -476,9 +520,7 @@ public final class WindowTable {
 
   /** Frees the staged chunks of incarnations that are no longer live. */
   void releaseAbandonedChunks(NodeTable nodes) {
-    Stream.concat(
-            listIncompleteIntervals().stream(),
-            stateLogs.stream().flatMap(log -> log.findCompaction().stream()))
+    Stream.concat(listIncompleteIntervals().stream(), listCompactions().stream())
         .forEach(interval -> releaseAbandonedChunks(interval, nodes));
   }
 
@@ -649,6 +691,10 @@ public final class WindowTable {
   }
 
   void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
+    for (OutputState output : keyedTables.values()) {
+      publishWindows(output, nowMillis, listener);
+      output.findTableLog().orElseThrow().update(chunks, nowMillis);
+    }
     // Version 3 published dead letters first, and its retention deletes in publication order.
     for (OutputState output : isVersion3 ? listOutputs() : views.values()) {
       publishWindows(output, nowMillis, listener);
@@ -663,18 +709,21 @@ public final class WindowTable {
         .removeIf(output -> isDropped(output) && output.getPendingWindows().isEmpty());
   }
 
-  private boolean isDropped(OutputState tableDeadLetters) {
-    return !tables.containsKey(tableDeadLetters.getId().definitionId());
+  private boolean isDropped(OutputState tableOutput) {
+    return !tables.containsKey(tableOutput.getId().definitionId());
   }
 
   private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
     long openStart = output.getWindowStart(nowMillis);
+    Optional<TableLog> tableLog = output.findTableLog();
     while (output.getNextWindowStart() < openStart) {
       output.createStepsWithoutInput(nowMillis);
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
       if (first == null || first.getKey() > output.getNextWindowStart()) {
         long windowCount = output.countEqualWindows(first == null ? openStart : first.getKey());
-        results.publish(output, windowCount, List.of(), nowMillis, listener);
+        if (tableLog.isEmpty()) {
+          results.publish(output, windowCount, List.of(), nowMillis, listener);
+        }
         output.advance(windowCount);
         continue;
       }
@@ -683,7 +732,11 @@ public final class WindowTable {
         return;
       }
       moveDeadLetters(window);
-      results.publish(output, 1, window.listPublishedResults(), nowMillis, listener);
+      if (tableLog.isPresent()) {
+        tableLog.get().addWindow(window);
+      } else {
+        results.publish(output, 1, window.listPublishedResults(), nowMillis, listener);
+      }
       output.advance(1);
       window.getPanes().forEach(this::discard);
       releaseSlices(window);

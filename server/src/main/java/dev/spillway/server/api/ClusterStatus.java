@@ -48,7 +48,16 @@ public record ClusterStatus(
    * @param delayMillis as for the cluster, over the table's views and its overdue dead letters
    * @param refusals of all nodes, present or within the last seconds
    */
-  public record TableStatus(String name, long delayMillis, List<Refusal> refusals) {}
+  public record TableStatus(
+      String name, long delayMillis, List<Refusal> refusals, Optional<StoredRows> rows) {}
+
+  /**
+   * The rows of a keyed table.
+   *
+   * @param byteCount the stored size of one copy
+   * @param skippedRecordCount the acknowledged changes that were lost, and then skipped
+   */
+  public record StoredRows(long byteCount, long skippedRecordCount) {}
 
   /**
    * One view.

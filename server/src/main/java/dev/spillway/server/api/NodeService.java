@@ -73,6 +73,13 @@ public interface NodeService {
   /** Records for the status that a batch was rejected because a retry could be counted twice. */
   void countNonIdempotentBatch(int tableId, String clientId);
 
+  /**
+   * Returns the stored row of a keyed table, after all changes that committed before this call.
+   *
+   * @param key in the form of {@code RowText}
+   */
+  CompletableFuture<Optional<String>> readRow(int tableId, String key);
+
   ResultStreams getResults();
 
   RetentionService getRetention();

@@ -2,6 +2,7 @@ package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
@@ -37,6 +38,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -215,6 +217,7 @@ public final class CatalogService implements LogListener {
       Edit edit = base.editor.planEdit(planner, base.catalog);
       Optional<Long> commitMillis = commitCatalog(base, edit, precondition);
       if (commitMillis.isPresent()) {
+        waitForKeyedTables(base.catalog, edit.script.catalog());
         return log.read(
                 state ->
                     new SqlResult(
@@ -228,6 +231,23 @@ public final class CatalogService implements LogListener {
     }
     throw new UnavailableException(
         "the script was not applied: other changes committed first " + MAX_ATTEMPTS + " times");
+  }
+
+  /**
+   * An open slice keeps its table's earlier definition. A row that is written after the response
+   * must not lose a new column to it, so the response waits for that slice's end.
+   */
+  private void waitForKeyedTables(Catalog before, Catalog after) {
+    for (TableDefinition table : after.tables()) {
+      if (table.isKeyed()
+          && before.findTable(table.id()).filter(old -> !old.equals(table)).isPresent()) {
+        long endMillis = log.read(SequencerState::getTimeMillis).join() + RowView.WINDOW_MILLIS;
+        while (log.readLatest(SequencerState::getTimeMillis).join() < endMillis) {
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(RowView.WINDOW_MILLIS / 5));
+        }
+        return;
+      }
+    }
   }
 
   /** Returns the time of the commit, or nothing if another change has committed first. */

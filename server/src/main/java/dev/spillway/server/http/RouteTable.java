@@ -20,6 +20,7 @@ import dev.spillway.server.http.cluster.SkipApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.cluster.TimelineApi;
 import dev.spillway.server.http.ingest.IngestApi;
+import dev.spillway.server.http.ingest.RowApi;
 import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Quota;
@@ -96,6 +97,24 @@ final class RouteTable {
                 PRODUCE,
                 IngestApi.MAX_BODY_BYTES,
                 CatalogLookup.retryIfNotFound(node, ingest::appendEvents))
+            .allowLimitedRight(),
+        forPost(
+                "/v1/tables/{name}/deletions",
+                PRODUCE,
+                IngestApi.MAX_BODY_BYTES,
+                CatalogLookup.retryIfNotFound(node, ingest::appendDeletions))
+            .allowLimitedRight(),
+        forGet(
+                "/v1/tables/{name}/rows",
+                READ,
+                CatalogLookup.retryIfNotFound(node, new RowApi(node)::getRow),
+                RowApi.KEY_PREFIX)
+            .allowLimitedRight(),
+        Route.forDelete(
+                "/v1/tables/{name}/rows",
+                PRODUCE,
+                CatalogLookup.retryIfNotFound(node, ingest::deleteRow),
+                RowApi.KEY_PREFIX)
             .allowLimitedRight(),
         forGet(
                 "/v1/tables/{name}",

@@ -1,6 +1,8 @@
 package dev.spillway.server.node;
 
+import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
@@ -54,6 +56,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final LogAccess access;
   private final CatalogService catalogs;
   private final WindowTimeline timeline;
+  private final TableReader tables;
   private final ResultStreams results;
   private final BackupService backups;
   private final ProducerRejections rejections = new ProducerRejections();
@@ -72,12 +75,13 @@ final class LogNodeService implements NodeService, LogListener {
       Scheduler mainLoop,
       LogAccess access,
       CatalogService catalogs,
-      WindowTimeline timeline,
+      Dataflow dataflow,
       PrometheusRegistry registry) {
     this.log = log;
     this.access = access;
     this.catalogs = catalogs;
-    this.timeline = timeline;
+    timeline = dataflow.getTimeline();
+    tables = dataflow.getTableReader();
     results = new LogResultStreams(log, mainLoop, registry);
     backups = new LogBackupService(log, mainLoop, access);
     view = createView();
@@ -195,6 +199,11 @@ final class LogNodeService implements NodeService, LogListener {
   /** Best effort: the next rejection repeats a lost write. */
   private void shareRejections(Map<String, String> values) {
     var _ = access.submit(new Command.PutValues(values));
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+    return awaitLatestCluster().thenCompose(_ -> access.call(_ -> tables.readRow(tableId, key)));
   }
 
   @Override

@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
                 config.log().reservedDiskBytes()),
             registry);
     LogNodeService service =
-        new LogNodeService(log, mainLoop, access, catalogs, dataflow.getTimeline(), registry);
+        new LogNodeService(log, mainLoop, access, catalogs, dataflow, registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     KafkaServer kafka = startEndpoints(service);
     awaitLoading(chunkLoading);

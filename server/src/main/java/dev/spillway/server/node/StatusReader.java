@@ -84,7 +84,16 @@ final class StatusReader {
     Stream<Refusal> producers =
         state.getDeduplication().getUsage(table.id(), nowMillis).refusalReason().stream()
             .map(reason -> new Refusal(table.id(), Refusal.Cause.PRODUCERS, reason, true));
-    return new TableStatus(table.name(), delayMillis, Stream.concat(reported, producers).toList());
+    return new TableStatus(
+        table.name(),
+        delayMillis,
+        Stream.concat(reported, producers).toList(),
+        state
+            .getWindows()
+            .findTableLog(table.id())
+            .map(
+                log ->
+                    new ClusterStatus.StoredRows(log.getByteCount(), log.getSkippedRecordCount())));
   }
 
   private static ViewStatus readView(SequencerState state, ViewDefinition view, long nowMillis) {

@@ -150,7 +150,8 @@ final class FakeNode implements NodeService {
                     "events",
                     150,
                     List.of(
-                        Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")))),
+                        Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")),
+                    Optional.empty())),
             List.of(
                 new ClusterStatus.ViewStatus(
                     "totals", List.of("pane", "aggregate"), 150, 7, 4096, false)),
@@ -222,6 +223,11 @@ final class FakeNode implements NodeService {
         throw new UnsupportedOperationException();
       }
     };
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 
   @Override

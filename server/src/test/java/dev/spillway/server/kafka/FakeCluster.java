@@ -309,6 +309,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public ResultStreams getResults() {
       return streams;
     }

@@ -17,6 +17,7 @@ import dev.spillway.simulator.cluster.World;
 import dev.spillway.simulator.workload.Batch;
 import dev.spillway.simulator.workload.Client;
 import dev.spillway.simulator.workload.Producer;
+import dev.spillway.simulator.workload.RowReader;
 import dev.spillway.simulator.workload.Subscriber;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,8 +146,14 @@ public final class Simulation {
     }
     Schema schema = world.scenario().schema();
     for (TableDefinition table : schema.getCatalog().tables()) {
-      if (table.id() != Schema.TABLE_ID) {
+      // The changes of a keyed table race, from producers of each kind and of both partitions.
+      int producerCount = table.isKeyed() ? 6 : 1;
+      for (int index = 0; index < producerCount && table.id() != Schema.TABLE_ID; index++) {
         producers.add(new Producer(world, cluster, producers.size(), table.id()));
+      }
+      if (table.isKeyed()) {
+        clients.add(
+            new RowReader(world, cluster, () -> producers.stream().allMatch(Client::isIdle)));
       }
     }
     for (ViewDefinition view : schema.getCatalogVersions().get(1).views()) {

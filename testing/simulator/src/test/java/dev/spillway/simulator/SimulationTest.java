@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class SimulationTest {
   private static final int SEED_COUNT = 400;
+
   private static final int LONG_WINDOW_SEED_COUNT = 30;
 
   @Test
@@ -38,10 +39,17 @@ class SimulationTest {
 
   @Test
   void everyInvariantHoldsForDistinctCountsAndPercentiles() {
-    int seedCount = 8;
+    runSeeds(Scenario.FIRST_VALUE_AGGREGATE_SEED, 8);
+  }
+
+  @Test
+  void everyInvariantHoldsForKeyedTables() {
+    runSeeds(Scenario.FIRST_KEYED_TABLE_SEED, 12);
+  }
+
+  private static void runSeeds(long firstSeed, int seedCount) {
     int threadCount = Runtime.getRuntime().availableProcessors();
-    Campaign.Result result =
-        Campaign.run(Scenario.FIRST_VALUE_AGGREGATE_SEED, seedCount, threadCount, (_, _) -> {});
+    Campaign.Result result = Campaign.run(firstSeed, seedCount, threadCount, (_, _) -> {});
 
     assertThat(result.failures()).as("failures by seed; see bin/simulate replay").isEmpty();
     assertThat(result.total().faultCount()).isGreaterThan(5L * seedCount);

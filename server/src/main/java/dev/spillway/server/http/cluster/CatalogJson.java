@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.NamedQuery;
+import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.DiscardedWindows;
@@ -65,7 +66,16 @@ final class CatalogJson {
         Json.createObject()
             .put("name", table.name())
             .put("delivery", table.atLeastOnce() ? "at-least-once" : "exactly-once")
+            .put(
+                "format",
+                table
+                    .primaryKey()
+                    .map(PrimaryKey::format)
+                    .orElse(PrimaryKey.Format.JSON)
+                    .getOptionValue())
             .put("sql", table.sql());
+    ArrayNode keyColumns = json.putArray("primary_key");
+    table.primaryKey().ifPresent(key -> key.columnNames().forEach(keyColumns::add));
     return addColumns(json, table.columns());
   }
 

@@ -166,6 +166,10 @@ public final class StatusApi {
     return Json.createObject()
         .put("name", table.name())
         .put("delay_ms", table.delayMillis())
+        .put("stored_bytes", table.rows().map(ClusterStatus.StoredRows::byteCount).orElse(null))
+        .put(
+            "skipped_change_count",
+            table.rows().map(ClusterStatus.StoredRows::skippedRecordCount).orElse(null))
         .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
         .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));
   }

@@ -54,6 +54,14 @@ record EventBatch(ByteBuffer batch, int eventCount, long digest) {
     return create(lines, BatchFormat.CODEC_ZSTD, buffer.compress());
   }
 
+  /** Turns each event into the key of a deletion. This instance must not be used afterwards. */
+  EventBatch convertToDeletions() {
+    int attributes = batch.getShort(BatchFormat.ATTRIBUTES) | BatchFormat.KEYS_FLAG;
+    batch.putShort(BatchFormat.ATTRIBUTES, (short) attributes);
+    batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
+    return new EventBatch(batch, eventCount, ~digest);
+  }
+
   /** With {@code requiresVerbatim}, it stops as soon as the body turns out not to be verbatim. */
   @SuppressWarnings("ByteBufferBackingArray") // EventReader returns buffers at array offset 0
   private static Lines writeLines(

@@ -16,13 +16,16 @@ import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** {@code POST /v1/tables/{name}/events}. */
+/** Stores the events of a table, and the changes of a keyed table. */
 public final class IngestApi {
   /** The limit of a body, both as sent and decompressed. */
   public static final int MAX_BODY_BYTES = 16 << 20;
@@ -44,18 +47,38 @@ public final class IngestApi {
   }
 
   public CompletableFuture<Response> appendEvents(Request request) {
-    TableDefinition table = CatalogLookup.getTable(node.getCluster(), request);
+    return appendBody(
+        request, CatalogLookup.getTable(node.getCluster(), request), events -> events);
+  }
+
+  /** Deletes the row of each key in the body. */
+  public CompletableFuture<Response> appendDeletions(Request request) {
+    return appendBody(request, RowApi.getKeyedTable(node, request), EventBatch::convertToDeletions);
+  }
+
+  /** Deletes the row of the key in the query. As for any DELETE, a retry needs no header. */
+  public CompletableFuture<Response> deleteRow(Request request) {
+    TableDefinition table = RowApi.getKeyedTable(node, request);
+    byte[] rowKey = RowApi.parseKey(request, table).json().getBytes(StandardCharsets.UTF_8);
+    EventBatch events = encodeEvents(rowKey, ContentEncoding.IDENTITY, true).convertToDeletions();
+    return appendBatch(
+        request, table, findProducerKey(request).orElse(ProducerKey.ANONYMOUS), events);
+  }
+
+  private CompletableFuture<Response> appendBody(
+      Request request, TableDefinition table, UnaryOperator<EventBatch> conversion) {
     ProducerKey key = parseProducerKey(request, table);
     ContentEncoding encoding =
         ContentEncoding.parse(request.getHeader(HttpHeaderNames.CONTENT_ENCODING));
     if (encoding == ContentEncoding.IDENTITY
         && request.getBody().length <= MAX_EVENT_LOOP_BODY_BYTES) {
-      return appendBatch(request, table, key, encodeEvents(request, encoding));
+      return appendBatch(request, table, key, conversion.apply(encodeEvents(request, encoding)));
     }
     if (!queuedEncodings.tryAcquire(1)) {
       throw ApiException.forOverload(MAX_QUEUED_ENCODINGS + " requests are waiting to be decoded");
     }
-    return CompletableFuture.supplyAsync(() -> encodeEvents(request, encoding), encoders)
+    return CompletableFuture.supplyAsync(
+            () -> conversion.apply(encodeEvents(request, encoding)), encoders)
         .whenComplete((_, _) -> queuedEncodings.release(1))
         .thenCompose(events -> appendBatch(request, table, key, events));
   }
@@ -80,8 +103,13 @@ public final class IngestApi {
         Objects.requireNonNullElse(request.getHeader(HttpHeaderNames.CONTENT_TYPE), "")
             .toLowerCase(Locale.ROOT);
     boolean isDeclaredLines = contentType.contains("ndjson") || contentType.contains("jsonl");
+    return encodeEvents(request.getBody(), encoding, isDeclaredLines);
+  }
+
+  private static EventBatch encodeEvents(
+      byte[] body, ContentEncoding encoding, boolean isDeclaredLines) {
     try {
-      EventBatch events = EventBatch.encode(request.getBody(), encoding, isDeclaredLines);
+      EventBatch events = EventBatch.encode(body, encoding, isDeclaredLines);
       if (events.eventCount() == 0) {
         throw ApiException.forInvalidRequest("the body holds no events");
       }
@@ -95,7 +123,7 @@ public final class IngestApi {
     }
   }
 
-  private ProducerKey parseProducerKey(Request request, TableDefinition table) {
+  private static Optional<ProducerKey> findProducerKey(Request request) {
     String idempotencyKey = getIdentifier(request, "Idempotency-Key");
     String producerId = getIdentifier(request, "Producer-Id");
     String sequence = request.getHeader("Producer-Sequence");
@@ -108,11 +136,17 @@ public final class IngestApi {
         throw ApiException.forInvalidRequest(
             "send either Idempotency-Key or Producer-Id, not both");
       }
-      return ProducerKey.forSequence(
-          producerId, Request.parseInt("Producer-Sequence", sequence, 0, Integer.MAX_VALUE));
+      return Optional.of(
+          ProducerKey.forSequence(
+              producerId, Request.parseInt("Producer-Sequence", sequence, 0, Integer.MAX_VALUE)));
     }
-    if (idempotencyKey != null) {
-      return ProducerKey.forIdempotencyKey(idempotencyKey);
+    return Optional.ofNullable(idempotencyKey).map(ProducerKey::forIdempotencyKey);
+  }
+
+  private ProducerKey parseProducerKey(Request request, TableDefinition table) {
+    Optional<ProducerKey> key = findProducerKey(request);
+    if (key.isPresent()) {
+      return key.get();
     }
     if (table.atLeastOnce()) {
       return ProducerKey.ANONYMOUS;

@@ -39,8 +39,8 @@ public record Route(
     return new Route(HttpMethod.POST, path, right, false, List.of(), maxBodyBytes, handler);
   }
 
-  public static Route forDelete(String path, Right right, Handler handler) {
-    return new Route(HttpMethod.DELETE, path, right, false, List.of(), 0, handler);
+  public static Route forDelete(String path, Right right, Handler handler, String... parameters) {
+    return new Route(HttpMethod.DELETE, path, right, false, List.of(parameters), 0, handler);
   }
 
   public Route allowLimitedRight() {

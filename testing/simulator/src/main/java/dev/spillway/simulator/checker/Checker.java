@@ -8,6 +8,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.workload.Batch;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Checks one invariant against its own record of what clients, nodes and disks did. Each method
@@ -23,6 +24,12 @@ public interface Checker {
 
   /** A subscriber has read one partition of a published window from some node. */
   default void onRowsRead(PublishedWindows window, int partition, List<String> rows) {}
+
+  /** A client sends the read {@code readId} of a row of the keyed table. */
+  default void onRowRequested(int readId) {}
+
+  /** The read {@code readId} has found {@code row}, in its stored form. */
+  default void onRowRead(int readId, int product, Optional<String> row) {}
 
   /** A fault begins. {@code durationMillis} is 0 for one that needs no repair. */
   default void onFault(long durationMillis) {}

@@ -23,10 +23,11 @@ public final class History {
     checkers.addAll(
         List.of(
             new DurableAcknowledgement(nodeCount),
-            new SingleCommit(),
+            new SingleCommit(schema),
             new ExactResults(schema),
             new OrderedWindows(schema),
             new WholeWindows(),
+            new CurrentRows(schema),
             new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState(),

@@ -35,7 +35,9 @@ final class IsolatedRefusal implements Checker {
           table.id() == batch.getTableId()
               ? isNamed || NODE_CAUSE.matcher(answer.message()).find()
               : !isNamed && listViewNames(table).noneMatch(words::contains);
-      if (!isValid || (batch.getTableId() != Schema.TABLE_ID && words.contains("keys"))) {
+      boolean hasOneKey =
+          batch.getTableId() != Schema.TABLE_ID && !schema.isKeyed(batch.getTableId());
+      if (!isValid || (hasOneKey && words.contains("keys"))) {
         throw new InvariantViolation(
             IsolatedRefusal.class,
             "%s of table %d was refused for a cause that is not its table's: %s",

@@ -2,6 +2,7 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,14 +13,21 @@ import java.util.TreeMap;
 
 /**
  * Checks that a batch commits once, every acknowledgement gives the same offset and time, and the
- * batches of a partition fill its offsets with no gap or overlap.
+ * batches of a partition fill its offsets with no gap or overlap. The partitions of a keyed table
+ * count as one.
  */
 final class SingleCommit implements Checker {
   private final Map<Integer, AppendResult> firstAnswers = new HashMap<>();
   private final Set<Integer> committedIds = new HashSet<>();
   private final Map<Partition, TreeMap<Long, Batch>> batchesByPartition = new LinkedHashMap<>();
 
+  private final Schema schema;
+
   private record Partition(int tableId, int index) {}
+
+  SingleCommit(Schema schema) {
+    this.schema = schema;
+  }
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
@@ -67,7 +75,9 @@ final class SingleCommit implements Checker {
     Batch holder =
         batchesByPartition
             .computeIfAbsent(
-                new Partition(batch.getTableId(), batch.request().partition()),
+                new Partition(
+                    batch.getTableId(),
+                    schema.isKeyed(batch.getTableId()) ? 0 : batch.request().partition()),
                 _ -> new TreeMap<>())
             .computeIfAbsent(answer.baseOffset(), _ -> batch);
     if (holder.id() != batch.id()) {

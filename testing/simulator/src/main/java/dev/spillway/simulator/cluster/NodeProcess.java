@@ -5,6 +5,7 @@ import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
@@ -98,6 +99,10 @@ public final class NodeProcess {
 
   public PrometheusRegistry getRegistry() {
     return registry;
+  }
+
+  public TableReader getTableReader() {
+    return dataflow.getTableReader();
   }
 
   public WindowTimeline getTimeline() {

@@ -45,6 +45,9 @@ public record Scenario(
   /** The seeds from this one on have distinct counts, percentiles, and first and last values. */
   public static final long FIRST_VALUE_AGGREGATE_SEED = 2 * FIRST_LONG_WINDOW_SEED;
 
+  /** The seeds from this one on have a keyed table, and run long enough to compact it. */
+  public static final long FIRST_KEYED_TABLE_SEED = 5_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -217,7 +220,9 @@ public record Scenario(
             .withStalls(pick(random, List.of(0.0, 0.002)), 400 * MILLISECOND),
         faults,
         pick(random, List.of(150, 500, 1500)),
-        random.nextInt(12) == 0 ? 20_000 : random.nextInt(2000, 6000),
+        random.nextInt(12) == 0
+            ? 20_000
+            : random.nextInt(2000, 6000) + (seed >= FIRST_KEYED_TABLE_SEED ? 8000 : 0),
         pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)),
         pickSchema(seed),
         zoneCount);
@@ -229,6 +234,9 @@ public record Scenario(
 
   /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
   private static Schema pickSchema(long seed) {
+    if (seed >= FIRST_KEYED_TABLE_SEED) {
+      return Schema.KEYED_TABLE;
+    }
     if (seed >= FIRST_VALUE_AGGREGATE_SEED) {
       return Schema.VALUE_AGGREGATES;
     }

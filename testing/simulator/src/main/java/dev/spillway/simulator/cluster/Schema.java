@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.PublishedWindows;
@@ -101,6 +102,9 @@ public final class Schema {
       GROUP BY window_start, window_end, product;
       """;
 
+  private static final String CREATE_KEYED_TABLE =
+      "CREATE TABLE prices (product BIGINT, amount BIGINT, PRIMARY KEY (product) NOT ENFORCED);";
+
   private static final String CREATE_FUNCTION =
       "CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';";
 
@@ -167,6 +171,14 @@ public final class Schema {
   /** {@link #BASIC} and the {@link ValueViews}. */
   public static final Schema VALUE_AGGREGATES = new Schema(SCRIPT + ValueViews.SCRIPT);
 
+  /** {@link #BASIC} and the keyed table {@code prices}, which gets another column. */
+  public static final Schema KEYED_TABLE =
+      new Schema(SCRIPT + CREATE_KEYED_TABLE, "ALTER TABLE prices ADD note STRING;");
+
+  /** The id of table {@code prices}. */
+  public static final int KEYED_TABLE_ID =
+      KEYED_TABLE.getCatalog().findTable("prices").orElseThrow().id();
+
   /** The id of table {@code events} in every schema. */
   public static final int TABLE_ID = BASIC.getCatalog().tables().getFirst().id();
 
@@ -192,6 +204,10 @@ public final class Schema {
   /** Returns the tables and views that exist throughout a run. */
   public Catalog getCatalog() {
     return catalogVersions.getFirst();
+  }
+
+  public boolean isKeyed(int tableId) {
+    return getCatalog().findTable(tableId).filter(TableDefinition::isKeyed).isPresent();
   }
 
   /** Returns the id of the table whose input is in {@code windows}. */

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A producer's batch and the events in it. Batches are not compressed, and the key of the first
@@ -24,12 +25,24 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
   private static final int MAX_EVENT_COUNT = 6;
   private static final int PRODUCT_COUNT = 12;
 
+  /** The products of a keyed table. */
+  static final int KEY_COUNT = 2 * PRODUCT_COUNT;
+
   /**
    * One event. Amounts are large random numbers, so a sum identifies the events that it covers.
    *
    * @param isMalformed whether the event is sent as invalid JSON, and so is a dead letter
    */
   public record Event(int product, long amount, boolean isMalformed) {
+    /** The amount of a tombstone, which deletes its product from a keyed table. */
+    public static final long DELETED = -1;
+
+    private SimpleRecord toRecord(byte @Nullable [] key) {
+      return amount == DELETED
+          ? new SimpleRecord(0, Integer.toString(product).getBytes(StandardCharsets.UTF_8), null)
+          : new SimpleRecord(0, key, encode());
+    }
+
     private byte[] encode() {
       String json = "{\"product\":" + product + ",\"amount\":" + amount + (isMalformed ? "" : "}");
       return json.getBytes(StandardCharsets.UTF_8);
@@ -50,6 +63,20 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
     return create(id, tableId, key, partition, events);
   }
 
+  /** Returns changes of a keyed table. The first one, whose key is the marker, is no deletion. */
+  static Batch generateChanges(
+      int id, int tableId, ProducerKey key, int partition, RandomGenerator random) {
+    List<Event> events = new ArrayList<>();
+    for (int count = 1 + random.nextInt(MAX_EVENT_COUNT); count > 0; count--) {
+      // Rare products keep a row or a deletion through several compactions.
+      int product =
+          random.nextInt(20) == 0 ? random.nextInt(KEY_COUNT) : random.nextInt(PRODUCT_COUNT / 2);
+      boolean isDeletion = !events.isEmpty() && random.nextInt(3) == 0;
+      events.add(new Event(product, isDeletion ? Event.DELETED : random.nextLong(1L << 40), false));
+    }
+    return create(id, tableId, key, partition, events);
+  }
+
   /** Returns a batch of the first partition that has no dead letters. */
   static Batch generateWellFormed(
       int id, int tableId, ProducerKey key, int eventCount, RandomGenerator random) {
@@ -65,7 +92,7 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
     SimpleRecord[] records = new SimpleRecord[events.size()];
     byte[] marker = ByteBuffer.allocate(MARKER_BYTES).putLong(MARKER).putInt(id).array();
     for (int index = 0; index < records.length; index++) {
-      records[index] = new SimpleRecord(0, index == 0 ? marker : null, events.get(index).encode());
+      records[index] = events.get(index).toRecord(index == 0 ? marker : null);
     }
     ByteBuffer encoded = MemoryRecords.withRecords(Compression.NONE, records).buffer();
     ProducerBatch request = new ProducerBatch(tableId, partition, key, records.length, id, encoded);

@@ -67,7 +67,10 @@ public final class Producer implements Client {
     }
     if (deliveries.size() < MAX_IN_FLIGHT) {
       int id = producerId * MAX_BATCH_COUNT + batchCount;
-      Batch batch = Batch.generate(id, tableId, createKey(id), partition, world.random());
+      Batch batch =
+          world.scenario().schema().isKeyed(tableId)
+              ? Batch.generateChanges(id, tableId, createKey(id), partition, world.random())
+              : Batch.generate(id, tableId, createKey(id), partition, world.random());
       batchCount++;
       eventCount += batch.events().size();
       deliveries.add(new Delivery(batch));

@@ -18,6 +18,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.json.KeyDecoder;
+import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.TimeZones;
@@ -101,13 +103,15 @@ class ArchitectureTest {
 
   /**
    * Classes of other modules' internal packages, by the module that may use them. The planner
-   * checks literals with the code that evaluates them, and a worker aborts a task through its
-   * progress.
+   * checks literals with the code that evaluates them, a worker aborts a task through its progress,
+   * and the server converts the key and the row of a read.
    */
   private static final Map<String, List<Class<?>>> SHARED_CLASSES_BY_MODULE =
       Map.of(
           "sql",
           List.of(DataException.class, Decimals.class, Timestamps.class, TimeZones.class),
+          "server",
+          List.of(DataException.class, KeyDecoder.class, RowText.class),
           "cli",
           List.of(SqlFile.class),
           "worker",

@@ -1,0 +1,139 @@
+package dev.spillway.dataflow.table;
+
+import dev.spillway.engine.RowChunk;
+import dev.spillway.log.state.StateSegment;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+
+/**
+ * Finds keys in one version of a keyed table. Each key is searched in the latest segment first, by
+ * a binary search of its key group's chunks, until it meets a chunk that is not in memory. One
+ * thread at a time may use it.
+ */
+final class RowSearch {
+  /** The chunks that one round loads, about 8 MiB. */
+  private static final int MAX_ROUND_CHUNK_COUNT = 16;
+
+  private final RowCache cache;
+  private final List<StateSegment> segments;
+  private final BiConsumer<String, Optional<String>> rows;
+
+  /** The keys that wait, by the chunk that they need next. */
+  private final Map<Long, List<Cursor>> waitingCursors = new LinkedHashMap<>();
+
+  private Map<Long, RowChunk> roundChunks = Map.of();
+
+  /** The position of one key. It can only be in the chunks from {@code low} to {@code high}. */
+  private static final class Cursor {
+    final String text;
+    final RowChunk.Key key;
+    int keyGroup;
+    int segmentIndex;
+    int low;
+    int high = -1;
+
+    Cursor(String text) {
+      this.text = text;
+      key = RowChunk.Key.encode(text);
+    }
+  }
+
+  /** {@code rows} receives each key with its row, or with nothing if the table lacks it. */
+  RowSearch(
+      RowCache cache, List<StateSegment> segments, BiConsumer<String, Optional<String>> rows) {
+    this.cache = cache;
+    this.segments = segments;
+    this.rows = rows;
+  }
+
+  /** Returns the chunks to pass to {@link #resume}, or none if all keys are decided. */
+  List<Long> start(Collection<String> keys) {
+    for (String key : keys) {
+      Cursor cursor = new Cursor(key);
+      cursor.segmentIndex = segments.size();
+      cursor.keyGroup =
+          segments.isEmpty() ? 0 : cursor.key.getKeyGroup(segments.getFirst().keyGroups());
+      advance(cursor);
+    }
+    return listNextChunkIds();
+  }
+
+  /** As {@link #start}, with the contents of the chunks that the previous call has returned. */
+  List<Long> resume(SequencedMap<Long, ByteBuffer> contents) {
+    roundChunks = new HashMap<>();
+    contents.forEach(
+        (chunkId, content) -> roundChunks.put(chunkId, cache.addChunk(chunkId, content)));
+    for (long chunkId : contents.keySet()) {
+      Objects.requireNonNull(waitingCursors.remove(chunkId)).forEach(this::advance);
+    }
+    roundChunks = Map.of();
+    return listNextChunkIds();
+  }
+
+  private List<Long> listNextChunkIds() {
+    return waitingCursors.keySet().stream().limit(MAX_ROUND_CHUNK_COUNT).toList();
+  }
+
+  private void advance(Cursor cursor) {
+    while (cursor.low <= cursor.high || startEarlierSegment(cursor)) {
+      int middle = (cursor.low + cursor.high) >>> 1;
+      long chunkId = getChunks(cursor).get(middle).chunkId();
+      RowCache.KeyRange range = cache.findRange(chunkId);
+      if (range != null && skipChunk(cursor, range, middle)) {
+        continue;
+      }
+      RowChunk chunk = roundChunks.isEmpty() ? null : roundChunks.get(chunkId);
+      chunk = chunk == null ? cache.findChunk(chunkId) : chunk;
+      if (chunk == null) {
+        waitingCursors.computeIfAbsent(chunkId, _ -> new ArrayList<>()).add(cursor);
+        return;
+      }
+      if (range == null && skipChunk(cursor, RowCache.KeyRange.of(chunk), middle)) {
+        continue;
+      }
+      Optional<String> change = chunk.findChange(cursor.key);
+      if (change.isPresent()) {
+        rows.accept(cursor.text, change.filter(row -> !row.isEmpty()));
+        return;
+      }
+      cursor.high = -1;
+    }
+    rows.accept(cursor.text, Optional.empty());
+  }
+
+  /** Narrows the search and returns true, if the key is outside the chunk at {@code index}. */
+  private static boolean skipChunk(Cursor cursor, RowCache.KeyRange range, int index) {
+    if (cursor.key.isBefore(range.first())) {
+      cursor.high = index - 1;
+    } else if (range.last().isBefore(cursor.key)) {
+      cursor.low = index + 1;
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private boolean startEarlierSegment(Cursor cursor) {
+    while (--cursor.segmentIndex >= 0) {
+      cursor.low = 0;
+      cursor.high = getChunks(cursor).size() - 1;
+      if (cursor.high >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<StateSegment.Chunk> getChunks(Cursor cursor) {
+    return segments.get(cursor.segmentIndex).chunksByGroup().get(cursor.keyGroup);
+  }
+}

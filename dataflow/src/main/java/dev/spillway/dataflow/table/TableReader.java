@@ -1,0 +1,230 @@
+package dev.spillway.dataflow.table;
+
+import dev.spillway.log.LogListener;
+import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.UnavailableException;
+import dev.spillway.log.state.TableLog;
+import dev.spillway.transport.Cancellable;
+import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads rows of keyed tables on any node. It needs only the sequencer's state and the committed
+ * chunks, so no node owns a row, and nothing moves when the members change. Main loop only.
+ *
+ * <p>A lookup waits until its {@link TableLog} has the version, and then alternates between
+ * searching the chunks that it has and loading those that it lacks. If a compaction has deleted
+ * one, it starts again with the new segments, which hold the same rows.
+ */
+public final class TableReader implements LogListener {
+  private static final long CLEANING_INTERVAL_MILLIS = 1_000;
+  private static final long READ_TIMEOUT_SECONDS = 5;
+
+  private final ReplicatedLog log;
+  private final Scheduler mainLoop;
+  private final RowCache cache;
+
+  /** The lookups whose version is not complete yet. */
+  private final Set<Lookup> waitingLookups = new LinkedHashSet<>();
+
+  /** The lookups that wait for each chunk that is being read. */
+  private final Map<Long, Set<Lookup>> lookupsByChunkId = new HashMap<>();
+
+  private long nextCleaningMillis;
+
+  /**
+   * What to read.
+   *
+   * @param minMillis the version must include the changes before this time
+   * @param endMillis it includes none from this time on, which the log must keep as a boundary
+   * @param keys in the form of {@link dev.spillway.engine.json.RowText}
+   */
+  public record Query(int tableId, long minMillis, long endMillis, Collection<String> keys) {}
+
+  /** One query in progress. */
+  public final class Lookup {
+    private final Query query;
+    private final Executor work;
+    private final BiConsumer<String, Optional<String>> rows;
+    private final Runnable onEnd;
+    private final SequencedMap<Long, ByteBuffer> contents = new LinkedHashMap<>();
+    private final Set<Long> missingChunkIds = new LinkedHashSet<>();
+    private @Nullable RowSearch search;
+    private boolean isCancelled;
+
+    private Lookup(
+        Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
+      this.query = query;
+      this.work = work;
+      this.rows = rows;
+      this.onEnd = onEnd;
+    }
+
+    /** Stops it. A round that is running may still pass on rows. Idempotent. */
+    public void cancel() {
+      isCancelled = true;
+      stopWaiting();
+    }
+
+    private void stopWaiting() {
+      waitingLookups.remove(this);
+      missingChunkIds.forEach(
+          id -> Optional.ofNullable(lookupsByChunkId.get(id)).ifPresent(all -> all.remove(this)));
+      missingChunkIds.clear();
+      contents.clear();
+    }
+
+    /** A table that has been dropped has no rows. */
+    private void startSearch() {
+      Optional<TableLog> table = log.getState().getWindows().findTableLog(query.tableId);
+      if (table.filter(found -> found.getAppliedMillis() < query.minMillis).isPresent()) {
+        waitingLookups.add(this);
+        return;
+      }
+      stopWaiting();
+      RowSearch started =
+          new RowSearch(
+              cache,
+              table.map(found -> found.listSegments(query.endMillis)).orElse(List.of()),
+              rows);
+      search = started;
+      runRound(() -> started.start(query.keys));
+    }
+
+    private void runRound(Supplier<List<Long>> round) {
+      work.execute(
+          () -> {
+            List<Long> chunkIds = round.get();
+            mainLoop.execute(() -> loadChunks(chunkIds));
+          });
+    }
+
+    private void loadChunks(List<Long> chunkIds) {
+      if (isCancelled) {
+        return;
+      }
+      if (chunkIds.isEmpty()) {
+        onEnd.run();
+      }
+      missingChunkIds.addAll(chunkIds);
+      chunkIds.forEach(chunkId -> requestChunk(chunkId, this));
+    }
+
+    /** {@code content} is null if the chunk is deleted. */
+    private void addChunk(long chunkId, @Nullable ByteBuffer content) {
+      if (!missingChunkIds.remove(chunkId)) {
+        return;
+      }
+      if (content == null) {
+        stopWaiting();
+        startSearch();
+        return;
+      }
+      contents.put(chunkId, content);
+      if (missingChunkIds.isEmpty()) {
+        RowSearch current = Objects.requireNonNull(search);
+        SequencedMap<Long, ByteBuffer> loaded = new LinkedHashMap<>(contents);
+        contents.clear();
+        runRound(() -> current.resume(loaded));
+      }
+    }
+  }
+
+  /** {@code cacheBytes} limits the chunks that stay in memory. */
+  public TableReader(ReplicatedLog log, Scheduler mainLoop, long cacheBytes) {
+    this.log = log;
+    this.mainLoop = mainLoop;
+    cache = new RowCache(cacheBytes);
+  }
+
+  /** Attaches to the log. Call once. */
+  public void start() {
+    log.addListener(this);
+  }
+
+  /**
+   * Returns the row of {@code key} after at least the changes that this node knows to be committed.
+   * Fails with {@link UnavailableException} after a timeout.
+   */
+  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+    long minMillis =
+        log.getState()
+            .getWindows()
+            .findTableLog(tableId)
+            .map(TableLog::getInputEndMillis)
+            .orElse(0L);
+    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    Lookup lookup =
+        startLookup(
+            new Query(tableId, minMillis, Long.MAX_VALUE, List.of(key)),
+            mainLoop,
+            (_, row) -> result.complete(row),
+            () -> {});
+    Cancellable timeout =
+        mainLoop.schedule(
+            TimeUnit.SECONDS.toNanos(READ_TIMEOUT_SECONDS),
+            () -> {
+              lookup.cancel();
+              result.completeExceptionally(
+                  new UnavailableException(
+                      "the row was not read within %d s, because the table is behind or has unavailable data; see the status"
+                          .formatted(READ_TIMEOUT_SECONDS)));
+            });
+    return result.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  /**
+   * Passes each key of {@code query} to {@code rows} at least once, with its row if it has one.
+   *
+   * @param work runs the search and {@code rows}, one task at a time
+   * @param onEnd runs on the main loop afterwards
+   */
+  public Lookup startLookup(
+      Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
+    Lookup lookup = new Lookup(query, work, rows, onEnd);
+    lookup.startSearch();
+    return lookup;
+  }
+
+  @Override
+  public void onEntryApplied() {
+    if (!waitingLookups.isEmpty()) {
+      List.copyOf(waitingLookups).forEach(Lookup::startSearch);
+    }
+    long timeMillis = log.getState().getTimeMillis();
+    if (timeMillis >= nextCleaningMillis) {
+      nextCleaningMillis = timeMillis + CLEANING_INTERVAL_MILLIS;
+      cache.removeChunks(chunkId -> !log.getState().getChunks().contains(chunkId));
+    }
+  }
+
+  private void requestChunk(long chunkId, Lookup lookup) {
+    boolean isRequested = lookupsByChunkId.containsKey(chunkId);
+    lookupsByChunkId.computeIfAbsent(chunkId, _ -> new LinkedHashSet<>()).add(lookup);
+    if (!isRequested) {
+      var _ =
+          log.readChunk(chunkId)
+              .whenCompleteAsync(
+                  (content, _) ->
+                      Objects.requireNonNull(lookupsByChunkId.remove(chunkId))
+                          .forEach(waiting -> waiting.addChunk(chunkId, content)),
+                  mainLoop);
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.spillway.log.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.EpochUnit;
+import dev.spillway.engine.plan.PrimaryKey;
+import dev.spillway.engine.plan.RowView;
+import dev.spillway.engine.plan.TableDefinition;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TableLogTest {
+  private static final int TABLE_ID = 5;
+  private static final TableDefinition TABLE =
+      new TableDefinition(
+          TABLE_ID,
+          "prices",
+          "",
+          false,
+          EpochUnit.AUTO,
+          List.of(new Column(List.of("id"), DataType.BIGINT)),
+          List.of(),
+          Optional.of(new PrimaryKey(List.of("id"), PrimaryKey.Format.JSON)));
+
+  private final SequencerFixture sequencer = new SequencerFixture();
+
+  @BeforeEach
+  void createTable() {
+    setTables(TABLE);
+  }
+
+  @Test
+  void offsetsAscendOverAllPartitions() {
+    assertThat(Stream.of(1, 0, 1).map(partition -> append(partition).baseOffset()))
+        .containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
+  void segmentsStayFewAndOutliveTheRetentionUntilTheDrop() {
+    Set<Long> chunkIds = new HashSet<>();
+    for (int index = 0; index < 200; index++) {
+      runWindow();
+      getLog().streamChunkIds().forEach(chunkIds::add);
+      assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSizeLessThan(32);
+    }
+    sequencer.runFor(Duration.ofMinutes(10));
+    completeIntervals();
+
+    assertThat(
+            getLog().listSegments(Long.MAX_VALUE).stream()
+                .mapToLong(StateSegment::recordCount)
+                .sum())
+        .isEqualTo(200);
+    assertThat(getLog().streamChunkIds()).allMatch(sequencer.state.getChunks()::contains);
+    assertThat(chunkIds)
+        .filteredOn(sequencer.state.getChunks()::contains)
+        .isSubsetOf(getLog().streamChunkIds().toList());
+    setTables();
+    assertThat(chunkIds).noneMatch(sequencer.state.getChunks()::contains);
+  }
+
+  @Test
+  void lostRowsRefuseInputAndCannotBeSkipped() {
+    runWindow();
+    List<Long> chunkIds = getLog().streamChunkIds().toList();
+    skip(chunkIds);
+
+    assertThat(getLog().streamChunkIds()).containsExactlyElementsOf(chunkIds);
+    assertThat(new LostInput(sequencer.state).findRefusal(TABLE).orElseThrow().reason())
+        .contains("restore a backup");
+    assertThat(UnavailableData.find(sequencer.state, 0, Stream.empty()).orElseThrow().contents())
+        .containsExactly("rows of table prices");
+  }
+
+  @Test
+  void skippedChangesAreCountedAndKeepTheEarlierRows() {
+    runWindow();
+    append(0);
+    sequencer.advanceTo(sequencer.timeMillis + 1000);
+    skip(
+        sequencer.state.getWindows().getSlices().stream()
+            .flatMap(slice -> slice.listChunks().stream())
+            .map(InputChunk::chunkId)
+            .skip(1)
+            .toList());
+
+    assertThat(getLog().getSkippedRecordCount()).isEqualTo(1);
+    assertThat(getLog().getAppliedMillis()).isEqualTo(sequencer.timeMillis);
+    assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSize(1);
+  }
+
+  private void skip(List<Long> chunkIds) {
+    sequencer.applyAsLeader(new Command.MarkUnavailable(chunkIds));
+    sequencer.applyAsLeader(new Command.SkipWindows(TABLE_ID));
+  }
+
+  private void setTables(TableDefinition... tables) {
+    sequencer.applyAsLeader(
+        new Command.UpdateCatalog(
+            sequencer.state.getCatalogVersion(),
+            new Catalog(99, List.of(tables), List.of(), List.of())));
+  }
+
+  private TableLog getLog() {
+    return sequencer.state.getWindows().findTableLog(TABLE_ID).orElseThrow();
+  }
+
+  private AppendResult append(int partition) {
+    return sequencer.append(
+        new BatchDescriptor(TABLE_ID, partition, ProducerKey.ANONYMOUS, 1, 0, 100));
+  }
+
+  private void runWindow() {
+    append(0);
+    sequencer.advanceTo(sequencer.timeMillis + RowView.WINDOW_MILLIS);
+    completeIntervals();
+  }
+
+  private void completeIntervals() {
+    WindowTable windows = sequencer.state.getWindows();
+    for (PendingInterval interval :
+        Stream.concat(
+                windows.listIncompleteIntervals().stream(), windows.listCompactions().stream())
+            .toList()) {
+      int rowCount = interval instanceof DeadLetterWindow ? 0 : 1;
+      for (int group = 0; group < Math.max(1, interval.getRowGroupCount()); group++) {
+        sequencer.commitChunk(
+            new ResultHeader(
+                interval.getId(), group, 0, true, rowCount, interval.getRecordCount(), 0, 0, 0),
+            0);
+      }
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.spillway.sql;
+
+import static dev.spillway.sql.LocalTable.createRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.engine.json.RowText;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.spill.BlockStore;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyedTableTest {
+  private static final String PRODUCTS = "(id BIGINT PRIMARY KEY NOT ENFORCED, title STRING)";
+  private static final String DEBEZIUM = " WITH ('format' = 'debezium-json')";
+
+  @Test
+  void eachRecordReplacesTheWholeRow() {
+    LocalTable table =
+        new LocalTable(
+                """
+            (id INT, region STRING, price DECIMAL(6, 2), size ROW<box ROW<w INT>, unit STRING>,
+            tags ARRAY<STRING>, due DATE, PRIMARY KEY (region, id) NOT ENFORCED)
+            """)
+            .write(
+                "{'id':1,'region':'eu','price':1,'due':'2030-01-02'}",
+                "{'ID':'1','region':'\\u0065u','price':2.5,'size':{'box':{'w':3},'unit':'cm'},'other':1}",
+                "{'id':1,'region':'us','size':{'unit':'é'},'tags':['a'],'due':'2030-01-02'}");
+
+    assertThat(table.findRow("{'id':1,'region':'eu'}"))
+        .isEqualTo(
+            "{'id':1,'region':'eu','price':2.50,'size':{'box':{'w':3},'unit':'cm'},'tags':null,'due':null}");
+    assertThat(table.findRow("{'region':'us','id':'1'}"))
+        .isEqualTo(
+            "{'id':1,'region':'us','price':null,'size':{'box':null,'unit':'é'},'tags':['a'],'due':'2030-01-02'}");
+    assertThat(table.findRow("{'id':2,'region':'eu'}")).isNull();
+    assertThat(table.getDeadLetters()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      BIGINT | 7 | 7
+      BIGINT | 7 | '7'
+      BIGINT | 7 | `007`
+      BIGINT | 12345678 | 12345678
+      BIGINT | 7 | {'id':7}
+      BIGINT | 7 | `  { 'other' : 1, 'ID' : 7 } `
+      BIGINT | 7 | {'schema':{'type':'int64'},'payload':7}
+      BIGINT | 7 | {'schema':{'type':'struct','fields':[{'field':'id','type':'int64'}]},'payload':{'id':7}}
+      STRING | 'a b' | a b
+      STRING | 'a' | 'a'
+      STRING | '1.50' | 1.50
+      STRING | 'null' | null
+      STRING | '' | ``
+      BOOLEAN | true | true
+      DECIMAL(6, 2) | 19.99 | 19.990
+      DECIMAL(6, 2) | 19.99 | {'schema':{'type':'bytes','name':'org.apache.kafka.connect.data.Decimal','parameters':{'scale':'2'}},'payload':'B88='}
+      DATE | '1971-01-01' | 1971-01-01
+      DATE | '1971-01-01' | {'schema':{'fields':[{'field':'id','name':'io.debezium.time.Date'}]},'payload':{'id':365}}
+      TIMESTAMP(3) | '2030-01-01 00:00:00' | 2030-01-01T00:00:00Z
+      """)
+  void tombstoneDeletesTheRowThatItsKeyNames(String type, String value, String kafkaKey) {
+    String row = "{'id':" + value + "}";
+    LocalTable table =
+        new LocalTable("(id " + type + ", PRIMARY KEY (id) NOT ENFORCED)").write(row);
+    assertThat(table.findRow(row)).isNotNull();
+
+    table.apply(createRecord(kafkaKey, null));
+
+    assertThat(table.getDeadLetters()).isEmpty();
+    assertThat(table.findRow(row)).isNull();
+  }
+
+  @Test
+  void tombstoneMayHaveABinaryKeyOrAnEnvelope() {
+    LocalTable table =
+        new LocalTable(PRODUCTS)
+            .write("{'id':7}", "{'id':-8}", "{'id':9}", "{'id':10}", "{'id':11}")
+            .apply(
+                new SimpleRecord(ByteBuffer.allocate(8).putLong(7).array(), null),
+                new SimpleRecord(ByteBuffer.allocate(4).putInt(-8).array(), null),
+                createRecord("\0\0\0\0\1{'id':9}", null),
+                createRecord("10", "{'schema':null,'payload':null}"));
+
+    assertThat(Stream.of(7, -8, 9, 10, 11).filter(id -> table.findRow("{'id':" + id + "}") != null))
+        .containsExactly(11);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      7 | {'title':'new'} | column id is missing or null
+        | {'id':null} | column id is missing or null
+        | {'id':'seven'} | column id
+        | {'id':7 | invalid JSON
+        | {'op':'d','before':{'id':7}} | debezium-json
+        | | has no key
+      7.5 | | cannot delete the key 7.5
+      {'other':7} | | column id is missing or null
+      Struct{id=7} | | JsonConverter
+      """)
+  void invalidRecordIsADeadLetterAndChangesNothing(
+      @Nullable String key, @Nullable String value, String reason) {
+    LocalTable table =
+        new LocalTable(PRODUCTS).write("{'id':7,'title':'old'}").apply(createRecord(key, value));
+
+    assertThat(table.getDeadLetters()).singleElement().asString().contains(reason);
+    assertThat(table.findRow("{'id':7}")).isEqualTo("{'id':7,'title':'old'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "{'schema':{'type':'struct','fields':[]},'payload':%s}"})
+  void debeziumEventsApplyInOrder(String envelope) {
+    LocalTable table =
+        new LocalTable(PRODUCTS + DEBEZIUM)
+            .apply(
+                Stream.of(
+                        "{'op':'r','before':null,'after':{'id':1,'title':'snapshot'}}",
+                        "{'op':'c','after':{'id':2,'title':'created'},'source':{'db':'shop'},'ts_ms':1}",
+                        "{'op':'c','after':{'id':3,'title':'created'}}",
+                        "{'op':'c','after':{'id':4,'title':'created'}}",
+                        "{'op':'c','after':{'id':6,'title':'created'}}",
+                        "{'op':'u','before':null,'after':{'id':2,'title':'updated'}}",
+                        "{'op':'u','before':{'id':2},'after':{'id':2,'title':'updated twice'}}",
+                        "{'op':'u','before':{'id':3,'title':'created'},'after':{'id':5,'title':'moved'}}",
+                        "{'op':'d','before':{'id':4,'title':null},'after':null}",
+                        "{'op':'d','before':null,'after':null}",
+                        "{'op':'t'}",
+                        "{'id':1,'title':'plain'}")
+                    .map(event -> createRecord("{'id':6}", envelope.formatted(event)))
+                    .toArray(SimpleRecord[]::new));
+
+    assertThat(IntStream.rangeClosed(1, 6).mapToObj(id -> table.findRow("{'id':" + id + "}")))
+        .containsExactly(
+            "{'id':1,'title':'snapshot'}",
+            "{'id':2,'title':'updated twice'}",
+            null,
+            null,
+            "{'id':5,'title':'moved'}",
+            null);
+    assertThat(table.getDeadLetters()).hasSize(2).anyMatch(row -> row.contains("truncate"));
+  }
+
+  @Test
+  void debeziumSchemaConvertsTheOldAndTheNewRow() {
+    String fields = "'fields':[{'field':'due','name':'io.debezium.time.Date'}]";
+    LocalTable table =
+        new LocalTable("(due DATE PRIMARY KEY NOT ENFORCED)" + DEBEZIUM)
+            .write(
+                "{'op':'c','after':{'due':'1970-01-02'}}",
+                "{'schema':{'fields':[{'field':'before',%1$s},{'field':'after',%1$s}]},"
+                        .formatted(fields)
+                    + "'payload':{'op':'u','before':{'due':1},'after':{'due':2}}}");
+
+    assertThat(table.findRow("{'due':'1970-01-02'}")).isNull();
+    assertThat(table.findRow("{'due':'1970-01-03'}")).isNotNull();
+  }
+
+  /** Each update of the key is two changes, also as the last record of a vector. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void compactionKeepsTheLastChangeAndDropsDeletions(boolean isSpilled) {
+    Optional<BlockStore> store =
+        Optional.of(new BlockStore(512, block -> block::duplicate)).filter(_ -> isSpilled);
+    LocalTable table = new LocalTable(PRODUCTS + DEBEZIUM);
+    table.write(createEvents("{'op':'c','after':{'id':%d}}"));
+    int initialBytes = table.compact(store);
+    table.write(createEvents("{'op':'u','before':{'id':%1$d},'after':{'id':-%1$d}}"));
+
+    assertThat(table.compact(store)).isLessThan(initialBytes * 5 / 4);
+    for (int id = 1; id <= 1500; id += 7) {
+      assertThat(table.findRow("{'id':" + id + "}")).isNull();
+      assertThat(table.findRow("{'id':" + -id + "}")).isNotNull();
+    }
+    table.write(createEvents("{'op':'d','before':{'id':-%d}}"));
+    assertThat(table.compact(store)).isZero();
+  }
+
+  private static String[] createEvents(String template) {
+    return IntStream.rangeClosed(1, 1500).mapToObj(template::formatted).toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CREATE OR REPLACE TABLE t (id BIGINT, title STRING) | PRIMARY KEY
+      DROP TABLE t; CREATE TABLE t (id BIGINT, title STRING PRIMARY KEY NOT ENFORCED) | PRIMARY KEY
+      CREATE OR REPLACE TABLE t (id BIGINT PRIMARY KEY NOT ENFORCED) | remove column title
+      CREATE OR REPLACE TABLE t (id INT PRIMARY KEY NOT ENFORCED, title STRING) | remove column id
+      CREATE VIEW v AS SELECT * FROM t | holds rows
+      """)
+  void scriptThatWouldMisreadTheRowsIsRefused(String script, String message) {
+    Catalog catalog = Fixtures.PLANNER.apply(Catalog.EMPTY, "CREATE TABLE t " + PRODUCTS);
+
+    assertThatThrownBy(() -> Fixtures.PLANNER.apply(catalog, script))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void replacementMayAddAndReorderColumnsAndChangeTheFormat() {
+    Catalog catalog =
+        Fixtures.PLANNER.apply(
+            Fixtures.PLANNER.apply(Catalog.EMPTY, "CREATE TABLE t " + PRODUCTS),
+            """
+            CREATE OR REPLACE TABLE t (title STRING, note STRING, id BIGINT, PRIMARY KEY (id) NOT ENFORCED);
+            ALTER TABLE t ADD price INT; ALTER TABLE t SET ('format' = 'debezium-json');
+            """);
+
+    assertThat(
+            RowText.formatRow(catalog.tables().getFirst().columns(), "{\"id\":7,\"title\":\"a\"}"))
+        .isEqualTo("{\"title\":\"a\",\"note\":null,\"id\":7,\"price\":null}");
+    assertThat(Fixtures.PLANNER.explain(catalog, "t"))
+        .contains("keyed by [id], format debezium-json", "compaction");
+  }
+}

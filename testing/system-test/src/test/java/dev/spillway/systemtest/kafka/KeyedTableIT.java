@@ -1,0 +1,162 @@
+package dev.spillway.systemtest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.systemtest.CommandProcess;
+import dev.spillway.systemtest.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class KeyedTableIT {
+  private static final String SCRIPT =
+      """
+      CREATE TABLE products (id BIGINT, title STRING, PRIMARY KEY (id) NOT ENFORCED);
+      CREATE TABLE stock (shop STRING, id BIGINT, units INT, PRIMARY KEY (shop, id) NOT ENFORCED)
+      WITH ('format' = 'debezium-json');
+      """;
+  private static final int KEY_COUNT = 20;
+
+  /** The response for each product that has a row. */
+  private final Map<Integer, String> expectedRows = new HashMap<>();
+
+  @TempDir Path directory;
+  private int changeCount;
+
+  @Test
+  void rowsSurviveAKillARestartAndARestore() throws Exception {
+    Path backup = directory.resolve("backup");
+    try (LocalCluster cluster = defineCluster("original").withSql(SCRIPT).start()) {
+      // Each read waits for a window, so the restart finds compacted segments.
+      changeRowsOverKafka(cluster, 30);
+      changeRowsOverHttp(cluster);
+      applyDebeziumEvents(cluster);
+      cluster.getNode(0).kill();
+      changeRowsOverKafka(cluster, 5);
+      cluster.killAll();
+      cluster.resume();
+      checkAllRows(cluster);
+      runCommand("backup", backup.toString(), "--url=" + cluster.getHttpUri(1));
+    }
+
+    LocalCluster.Builder builder = defineCluster("restored").withNodes(2);
+    runCommand(
+        "restore",
+        backup.toString(),
+        "--nodes=2",
+        "--data-dir=" + directory.resolve("restored/cluster"));
+    try (LocalCluster cluster = builder.start()) {
+      checkAllRows(cluster);
+      changeRowsOverKafka(cluster, 5);
+      checkAllRows(cluster);
+
+      cluster.executeSql(0, "ALTER TABLE products ADD price DECIMAL(6, 2)");
+      post(cluster, "products/events", "{\"id\":1,\"price\":1.5}");
+      assertThat(runCommand("row", "products", "id=1", "--url=" + cluster.getHttpUri(1)))
+          .contains("{\"id\":1,\"title\":null,\"price\":1.50}");
+      cluster.executeSql(0, "DROP TABLE products; DROP TABLE stock");
+      cluster.executeSql(0, SCRIPT);
+      expectedRows.clear();
+      checkAllRows(cluster);
+    }
+  }
+
+  private LocalCluster.Builder defineCluster(String name) throws IOException {
+    return LocalCluster.builder(Files.createDirectory(directory.resolve(name)))
+        .withOptions("--max-workers", "0");
+  }
+
+  private String runCommand(String... arguments) throws Exception {
+    CommandProcess.Result result = CommandProcess.run(directory, arguments);
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  /** Each key is changed twice at once, in descending partitions, and then read. */
+  private void changeRowsOverKafka(LocalCluster cluster, int count) throws Exception {
+    try (KafkaProducer<String, String> producer =
+        EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
+      for (int index = 0; index < count; index++) {
+        int id = ++changeCount * 7 % KEY_COUNT;
+        String row = changeCount % 6 == 0 ? null : formatRow(id, "change " + changeCount);
+        producer.send(new ProducerRecord<>("products", 1, null, formatRow(id, "replaced"))).get();
+        producer.send(new ProducerRecord<>("products", 0, Integer.toString(id), row)).get();
+        expectedRows.put(id, row);
+        checkRow(cluster, 1, id);
+      }
+    }
+  }
+
+  private void changeRowsOverHttp(LocalCluster cluster) {
+    post(cluster, "products/events", formatRow(1, "é") + "\r\n{\"title\":\"no key\"}\r\n");
+    post(cluster, "products/deletions", "[{\"id\": 3}, {\"id\": 5}]");
+    assertThat(
+            cluster
+                .sendWithRetries(
+                    cluster.createRequest(0, "/v1/tables/products/rows?key.id=7").DELETE())
+                .statusCode())
+        .isEqualTo(200);
+    expectedRows.put(1, formatRow(1, "é"));
+    expectedRows.keySet().removeAll(List.of(3, 5, 7));
+
+    checkAllRows(cluster);
+    assertThat(get(cluster, 0, "products/rows?key.id=x").statusCode()).isEqualTo(400);
+    assertThat(EventTable.readRows(cluster, "dead_letters", rows -> !rows.isEmpty()))
+        .singleElement()
+        .asString()
+        .contains("primary key column id");
+  }
+
+  private static void applyDebeziumEvents(LocalCluster cluster) {
+    post(
+        cluster,
+        "stock/events",
+        """
+        {"op":"c","after":{"shop":"a","id":1,"units":5}}
+        {"op":"u","before":{"shop":"a","id":1},"after":{"shop":"b c","id":1,"units":6}}
+        """);
+
+    assertThat(get(cluster, 2, "stock/rows?key.shop=a&key.id=1").body()).contains("unknown_row");
+    assertThat(get(cluster, 2, "stock/rows?key.shop=b%20c&key.id=1").body())
+        .contains("\"units\":6");
+  }
+
+  private void checkAllRows(LocalCluster cluster) {
+    IntStream.range(0, KEY_COUNT).forEach(id -> checkRow(cluster, id % cluster.getNodeCount(), id));
+  }
+
+  private void checkRow(LocalCluster cluster, int nodeId, int id) {
+    assertThat(get(cluster, nodeId, "products/rows?key.id=" + id).body())
+        .contains(Objects.requireNonNullElse(expectedRows.get(id), "unknown_row"));
+  }
+
+  private static HttpResponse<String> get(LocalCluster cluster, int nodeId, String path) {
+    return cluster.sendWithRetries(cluster.createRequest(nodeId, "/v1/tables/" + path));
+  }
+
+  private static void post(LocalCluster cluster, String path, String body) {
+    HttpResponse<String> response =
+        cluster.sendWithRetries(
+            cluster
+                .createRequest(0, "/v1/tables/" + path)
+                .header("Idempotency-Key", UUID.randomUUID().toString())
+                .POST(HttpRequest.BodyPublishers.ofString(body)));
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+  }
+
+  private static String formatRow(int id, String title) {
+    return "{\"id\":%d,\"title\":\"%s\"}".formatted(id, title);
+  }
+}
