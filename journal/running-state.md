@@ -73,6 +73,29 @@ One key group that grew by 50,000 new keys a step:
 | Prefetching the slots of long keys | None in a view without a heap: 34 to 36 ms became 35 to 38. Removed |
 | Keeping the rows of an evicted shard until it changes | A step without input over 4 million evicted groups: 1,384 ms fell to 3 |
 
+## State beyond the memory
+
+The first design evicted whole shards, and merged each again at every step that changed it. Random keys change all shards, so a step cost about 0.35 µs for every group on disk. That was exact, but a cliff.
+Now a full pool takes these in turn. Each call frees a sixteenth of the state, or what the pool is over its limit, so that the pause stays short.
+
+| What moves to disk | What a step then reads |
+|---|---|
+| The steps of a `HOP`, and its stacks | The step that expires |
+| [Large sets of values](distinct-values.md) | The leaves that it changes |
+| The earlier input of **cold groups**, which have no row, are far from the top-k and change seldom | A page of 2 KiB for each changed group that a Bloom filter does not rule out |
+| Whole shards, if all groups have rows, or are large | All of a shard, if any of it changes |
+
+A cold group's input is simply one more operand of the merge that an uncommitted pane needs anyway. So no group is ever moved back for a change, which the order of a `HOP`'s stacks would not allow.
+Each shard has one run, which a spill rewrites. Tiers of runs would write less, but each would need a filter and a read of its own.
+A heap remembers the best rank that it has sent to disk. If the top-k reaches that, the shard is loaded once, and chooses its cold groups anew. So it does after a new `HAVING`.
+
+Three nodes with 230 MB each for state had a `CUMULATE` with `HAVING`, and a `HOP` with a top 100 and with `HAVING MAX`. They got 50,000 events a second over 100 million keys, and one node was killed. There was one run of each, and every checked window was exact.
+
+| | `HOP` size | Keys at the end | Until the kill | After it |
+|---|---|---|---|---|
+| Evicted shards | 60 s | 3.9 million | Up to 0.7 s late at 3 million keys | 9 to 12 s late when the input ended, 20 s later |
+| Cold groups | 100 s | 7.1 million | Up to 0.5 s late at 5 million keys | Up to 6.7 s late while the state was loaded, then on time |
+
 ## Wrong guesses and limits
 
 - The first version wrote checkpoints, with frozen shards and blocks by virtual group. Compacting the committed panes does the same with stages that exist, so it was deleted before it ran.

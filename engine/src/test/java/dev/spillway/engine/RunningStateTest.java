@@ -5,6 +5,7 @@ import static dev.spillway.engine.Plans.ID;
 import static dev.spillway.engine.Plans.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
 import dev.spillway.engine.Plans.ViewBuilder;
 import dev.spillway.engine.plan.AggregateFunction;
@@ -27,6 +28,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The costs and the life cycle of the state. The SQL module compares its rows with two models. */
@@ -111,7 +113,7 @@ class RunningStateTest {
     }
     long memoryBytes = state.getMemoryBytes();
 
-    state.spillState(store);
+    state.spillState(store, state.getMemoryBytes() / 4);
     addStep(state, IntStream.of(6));
 
     assertThat(state.getMemoryBytes()).isLessThan(memoryBytes / 4);
@@ -120,24 +122,55 @@ class RunningStateTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"HOP", "CUMULATE"})
-  void spilledStateIsReadOnlyWhereItChanges(Window.Kind kind) {
-    RunningState state = createState(countAbove(1), kind, 100);
-    addStep(state, IntStream.of(-1));
-    addStep(state, IntStream.range(20_000, 60_000));
-    addStep(state, IntStream.concat(IntStream.range(0, 20_000), IntStream.of(7)));
+  @CsvSource({"HOP, false", "HOP, true", "CUMULATE, false", "CUMULATE, true"})
+  void stepReadsOnlyTheColdGroupsThatItChanges(Window.Kind kind, boolean isTopK) {
+    RunningState state = createState(isTopK ? countAbove(0).setTopK(1) : countAbove(1), kind, 100);
+    addStep(state, IntStream.range(0, 100_000));
     long memoryBytes = state.getMemoryBytes();
-    for (int count = 0; count < 20; count++) {
-      state.spillState(store);
+    state.spillState(store, memoryBytes * 2 / 3);
+    assertThat(state.getMemoryBytes()).isLessThanOrEqualTo(memoryBytes / 3);
+    readCount.set(0);
+
+    for (int key = 50_000; key > 49_900; key--) {
+      assertThat(finishStep(state, IntStream.of(key)))
+          .singleElement(STRING)
+          .startsWith("{'k0':" + key + ",'a0':2");
     }
-    assertThat(state.getMemoryBytes()).isLessThan(memoryBytes / 4);
+    assertThat(readCount).hasValueBetween(50, 200);
+    readCount.set(0);
+    finishStep(state, IntStream.range(-1000, 0));
+    assertThat(readCount).as("the reads for new keys").hasValueLessThan(50);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HOP", "CUMULATE"})
+  void replacementFindsTheColdGroupsThatNowPass(Window.Kind kind) {
+    RunningState state = createState(countAbove(5), kind, 100);
+    addStep(state, IntStream.concat(IntStream.range(0, 50_000), IntStream.range(0, 100)));
+    state.spillState(store, state.getMemoryBytes() / 2);
+
+    state.replaceView(planView(countAbove(1), kind, 100));
+
+    assertThat(finishStep(state, IntStream.empty())).hasSize(100);
+    addStep(state, IntStream.of(-1));
+    assertThat(finishStep(state, IntStream.of(-1))).hasSize(101);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HOP", "CUMULATE"})
+  void evictedShardIsMergedAgainOnlyIfItChanges(Window.Kind kind) {
+    RunningState state = createState(countAbove(1), kind, 100);
+    addStep(state, IntStream.of(7));
+    addStep(state, IntStream.range(0, 60_000));
+    state.spillState(store, state.getMemoryBytes());
+    assertThat(state.isSpilled()).isTrue();
     assertThat(finishStep(state, IntStream.empty())).containsExactly("{'k0':7,'a0':2}");
     addStep(state, IntStream.empty());
     readCount.set(0);
 
-    assertThat(finishStep(state, IntStream.of(8)))
-        .containsExactly("{'k0':7,'a0':2}", "{'k0':8,'a0':2}");
-    assertThat(readCount).hasValueLessThan(5);
+    assertThat(finishStep(state, IntStream.empty())).containsExactly("{'k0':7,'a0':2}");
+    assertThat(readCount).hasValue(0);
+    assertThat(finishStep(state, IntStream.of(8))).hasSize(2);
 
     state.loadSpilledState(Long.MAX_VALUE / 2);
     assertThat(state.isSpilled()).isFalse();
@@ -147,27 +180,27 @@ class RunningStateTest {
   @ParameterizedTest
   @EnumSource(names = {"HOP", "CUMULATE"})
   void failedSpillLosesNothing(Window.Kind kind) {
-    RunningState state = createState(countAbove(0), kind, 100);
-    for (int step = 0; step < 3; step++) {
-      addStep(state, IntStream.range(0, 20_000));
-    }
+    RunningState state = createState(countAbove(2), kind, 100);
+    addStep(state, IntStream.range(0, 30_000));
+    addStep(state, IntStream.range(0, 30_000));
     AtomicInteger writeCount = new AtomicInteger();
-    BlockStore fullStore =
+    BlockStore failingStore =
         new BlockStore(
             4096,
             bytes -> {
-              if (writeCount.incrementAndGet() > 3) {
+              if (writeCount.incrementAndGet() % 23 == 0) {
                 throw new IllegalStateException("the disk is full");
               }
               return bytes::duplicate;
             });
 
-    assertThatThrownBy(() -> IntStream.range(0, 20).forEach(_ -> state.spillState(fullStore)))
-        .hasMessage("the disk is full");
+    for (int count = 0; count < 5; count++) {
+      assertThatThrownBy(() -> state.spillState(failingStore, state.getMemoryBytes()))
+          .hasMessage("the disk is full");
+    }
 
-    state.loadSpilledState(Long.MAX_VALUE / 2);
-    assertThat(finishStep(state, IntStream.empty()))
-        .hasSize(20_000)
+    assertThat(finishStep(state, IntStream.range(0, 30_000)))
+        .hasSize(30_000)
         .allMatch(row -> row.endsWith("'a0':3}"));
   }
 

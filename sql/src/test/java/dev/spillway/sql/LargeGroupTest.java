@@ -76,7 +76,7 @@ class LargeGroupTest {
     }
     state.loadSpilledState(Long.MAX_VALUE);
     runStep(new long[] {-1});
-    state.spillState(store);
+    state.spillState(store, state.getMemoryBytes() / 4);
     state.close();
     assertThat(blockCount).isZero();
   }
@@ -86,7 +86,7 @@ class LargeGroupTest {
     for (int attempt = 0; attempt < 8 && state.getMemoryBytes() > MAX_MEMORY_BYTES; attempt++) {
       writesUntilFailure = attempt == 0 ? random.nextInt(200) : Integer.MAX_VALUE;
       try {
-        state.spillState(store);
+        state.spillState(store, state.getMemoryBytes() / 4);
       } catch (UncheckedIOException e) {
         assertThat(attempt).isZero();
       }

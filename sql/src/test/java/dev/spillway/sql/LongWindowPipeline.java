@@ -17,8 +17,10 @@ import dev.spillway.engine.running.RunningState;
 import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -47,6 +49,8 @@ final class LongWindowPipeline {
   private final List<String> records;
   private final Random random;
   private final long viewStart;
+  private final double spillGrowthFactor;
+  private final Map<RunningState, Long> bytesAfterSpill = new HashMap<>();
   private final List<Pane> panes = new ArrayList<>();
   private final Set<BlockStore.ReleasableReader> storedBlocks = new HashSet<>();
   private final BlockStore store = new BlockStore(1024, this::storeBlock);
@@ -60,6 +64,7 @@ final class LongWindowPipeline {
     this.records = records;
     random = new Random(seed);
     viewStart = view.window().getStepStart(LocalPipeline.WINDOW_START + 1000L * random.nextInt(9));
+    spillGrowthFactor = List.of(1.1, 2.2, 2.2, Double.POSITIVE_INFINITY).get(random.nextInt(4));
     int paneCount = 5 + random.nextInt(40);
     int firstRecord = 0;
     long startMillis = viewStart;
@@ -89,7 +94,6 @@ final class LongWindowPipeline {
   List<WindowRows> finishWindows() {
     Window window = view.window();
     List<WindowRows> windows = new ArrayList<>();
-    boolean spills = random.nextInt(3) == 0;
     rebuildStates(viewStart);
     long lastEnd = panes.getLast().startMillis + window.sizeMillis() + window.stepMillis();
     for (long end = viewStart + PANE_MILLIS; end <= lastEnd; end += PANE_MILLIS) {
@@ -110,11 +114,7 @@ final class LongWindowPipeline {
       }
       current.forEach(this::addPane);
       for (RunningState state : states) {
-        if (spills && random.nextInt(3) == 0) {
-          state.spillState(store);
-        } else if (random.nextInt(8) == 0) {
-          state.loadSpilledState(random.nextInt(20_000));
-        }
+        changeMemory(state);
         state.advanceTo(end);
       }
       if (random.nextInt(40) == 0) {
@@ -132,6 +132,17 @@ final class LongWindowPipeline {
     return finishMergers(view, mergePanes(input), window.startMillis, window.endMillis);
   }
 
+  /** A state that is spilled before it has doubled cannot free much by moving cold groups. */
+  private void changeMemory(RunningState state) {
+    long memoryBytes = state.getMemoryBytes();
+    if (memoryBytes > spillGrowthFactor * bytesAfterSpill.getOrDefault(state, 2000L)) {
+      state.spillState(store, memoryBytes / 4);
+      bytesAfterSpill.put(state, state.getMemoryBytes());
+    } else if (random.nextInt(20) == 0) {
+      state.loadSpilledState(random.nextInt(50_000));
+    }
+  }
+
   /** Replays the panes before {@code endMillis} into new states, with other key groups. */
   private void rebuildStates(long endMillis) {
     states.forEach(RunningState::close);
@@ -147,6 +158,7 @@ final class LongWindowPipeline {
     for (Pane pane : listPanes(viewStart, endMillis)) {
       states.forEach(state -> state.replayTo(pane.startMillis));
       addPane(pane);
+      states.forEach(this::changeMemory);
     }
     states.forEach(state -> state.replayTo(endMillis));
   }

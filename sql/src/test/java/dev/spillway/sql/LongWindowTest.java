@@ -2,10 +2,13 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.vector.Bytes;
 import dev.spillway.sql.LongWindowPipeline.WindowRows;
 import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LongWindowTest {
   private static final String RANKED =
       " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end";
+
+  /** They fall into few shards, which thus get enough groups to move some of them to the disk. */
+  private static final int[] KEYS =
+      IntStream.iterate(0, key -> key + 1)
+          .filter(key -> KeyGroups.reduceHash(Bytes.mixBits(Bytes.mixBits(key)), 64) == 0)
+          .limit(3000)
+          .toArray();
 
   static LongStream listSeeds() {
     return DuckDbComparisonTest.listSeeds();
@@ -55,6 +65,9 @@ class LongWindowTest {
             + RANKED
             + " ORDER BY PERCENTILE(d, 0.5)) <= 9",
         "SELECT MIN(s), MAX(s || s), FIRST_VALUE(s), VAR_POP(b) FROM $windows $group",
+        "SELECT k, MAX(d), SUM(d), COUNT(DISTINCT tag), LAST_VALUE(b) FROM $windows $group, k HAVING COUNT(*) = 3",
+        "SELECT k FROM $windows $group, k" + RANKED + " ORDER BY MIN(arrival), MAX(d)) <= 4",
+        "SELECT k FROM $windows $group, k" + RANKED + " ORDER BY SUM(d)) <= 4",
         "SELECT k, s FROM $windows $group, s, k" + RANKED + ", s ORDER BY SUM(d)) = 1",
         "SELECT k FROM $windows $group, k"
             + RANKED
@@ -69,10 +82,10 @@ class LongWindowTest {
   }
 
   private static String generateRecord(Random random) {
-    int key = random.nextInt(1 + random.nextInt(3000));
+    int key = random.nextInt(1 + random.nextInt(KEYS.length));
     return "{\"k\":%s,\"tag\":\"t%d\",\"s\":\"a prefix of more than 16 bytes %d\",\"d\":%s,\"b\":%d,\"i\":%s}"
         .formatted(
-            key == 7 ? null : key,
+            key == 7 ? null : KEYS[key],
             random.nextInt(3),
             key / 2,
             random.nextGaussian() * Math.pow(10, random.nextInt(-30, 30)),

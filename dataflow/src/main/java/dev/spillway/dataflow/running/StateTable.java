@@ -180,7 +180,9 @@ final class StateTable {
       return true;
     }
     try {
-      state.spillState(store);
+      // A small share keeps the pause short, unless the pool has grown far past its limit.
+      long memoryBytes = state.getMemoryBytes();
+      state.spillState(store, Math.clamp(-pool.getFreeBytes(), memoryBytes / 16, memoryBytes / 2));
       return true;
     } catch (StateFiles.DiskFullException _) {
       return false;

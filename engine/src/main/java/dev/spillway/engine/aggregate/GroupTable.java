@@ -162,8 +162,15 @@ public final class GroupTable implements OutputState, GroupSource {
 
   @Override
   public void merge(ByteBuffer encoded) {
+    var _ = mergeGroups(encoded);
+  }
+
+  /** As {@link #merge}, and returns the group of each encoded one. */
+  public int[] mergeGroups(ByteBuffer encoded) {
     WireReader reader = new WireReader(encoded);
-    mergeValues(reader, mergeKeys(reader, reader.readCount()));
+    int[] groups = mergeKeys(reader, reader.readCount());
+    mergeValues(reader, groups);
+    return groups;
   }
 
   /** Returns the group of each key that it reads. */
@@ -245,6 +252,11 @@ public final class GroupTable implements OutputState, GroupSource {
       }
     }
     return slices;
+  }
+
+  /** As {@link KeyIndex#computeKeyHash}. */
+  public long computeKeyHash(int group) {
+    return keys.computeKeyHash(group);
   }
 
   public int getVirtualGroup(int group, KeyGroups keyGroups) {

@@ -58,6 +58,11 @@ public final class RunningTable {
     columns.forEach(column -> column.listStacks().forEach(RecordStack::releasePages));
   }
 
+  /** Returns the most groups that it has had at once, live or not. */
+  public int getPeakGroupCount() {
+    return keys.getSize();
+  }
+
   public int getLiveGroupCount() {
     return liveGroupCount;
   }
@@ -80,7 +85,7 @@ public final class RunningTable {
   }
 
   public int[] listLiveGroups() {
-    return IntStream.range(0, keys.getSize()).filter(this::isLive).toArray();
+    return streamGroupsWithSteps(1).toArray();
   }
 
   /**
@@ -113,6 +118,27 @@ public final class RunningTable {
     WireWriter writer = new WireWriter(16 + 8 * sourceGroups.length);
     source.getKeys().write(writer, sourceGroups);
     return mergeKeys(new WireReader(writer.toBuffer()), sourceGroups.length);
+  }
+
+  /** As {@link #addKeys(GroupTable, int[])}, for the result of {@link GroupTable#encodeGroups}. */
+  public int[] addKeys(ByteBuffer encoded) {
+    WireReader reader = new WireReader(encoded);
+    return mergeKeys(reader, reader.readCount());
+  }
+
+  /** Returns a table with the keys of the distinct {@code groups}, in order, and without input. */
+  public GroupTable copyKeys(int[] groups) {
+    WireWriter writer = new WireWriter(16 + 8 * groups.length);
+    keys.write(writer, groups);
+    GroupTable copy = new GroupTable(view);
+    var _ = copy.mergeKeys(new WireReader(writer.toBuffer()), groups.length);
+    copy.growAccumulators();
+    return copy;
+  }
+
+  /** Returns the groups with at least {@code minCount} of the calls of {@link #addStep}. */
+  public IntStream streamGroupsWithSteps(int minCount) {
+    return IntStream.range(0, keys.getSize()).filter(group -> stepCounts[group] >= minCount);
   }
 
   /** Frees the number of a group that is not live. */

@@ -1,6 +1,5 @@
 package dev.spillway.engine.aggregate;
 
-import dev.spillway.codec.WireReader;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Iterators;
@@ -134,7 +133,7 @@ public final class SortedRuns {
     }
 
     private void readBlock(Cursor cursor) {
-      int[] groups = mergeGroups(cursor.blocks.next());
+      int[] groups = table.mergeGroups(cursor.blocks.next());
       cursor.lastGroup = groups[groups.length - 1];
       if (!cursor.blocks.hasNext()) {
         cursors.remove(cursor);
@@ -147,18 +146,11 @@ public final class SortedRuns {
       Arrays.fill(newGroupByOld, NO_GROUP);
       ByteBuffer encoded = table.encodeGroups(groups);
       table = new GroupTable(view);
-      int[] newGroups = mergeGroups(encoded);
+      int[] newGroups = table.mergeGroups(encoded);
       for (int index = 0; index < groups.length; index++) {
         newGroupByOld[groups[index]] = newGroups[index];
       }
       cursors.forEach(cursor -> cursor.lastGroup = newGroupByOld[cursor.lastGroup]);
-    }
-
-    private int[] mergeGroups(ByteBuffer encoded) {
-      WireReader reader = new WireReader(encoded);
-      int[] groups = table.mergeKeys(reader, reader.readCount());
-      table.mergeValues(reader, groups);
-      return groups;
     }
   }
 }

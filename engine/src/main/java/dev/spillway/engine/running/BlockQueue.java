@@ -1,8 +1,10 @@
 package dev.spillway.engine.running;
 
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.function.Consumer;
 
 /** A queue of blocks, with their total sizes. */
@@ -49,7 +51,11 @@ final class BlockQueue {
 
   /** Passes the bytes of each block to {@code consumer}, the oldest first. */
   void readBlocks(Consumer<ByteBuffer> consumer) {
-    blocks.forEach(block -> consumer.accept(block.read()));
+    readBlocks().forEachRemaining(consumer);
+  }
+
+  Iterator<ByteBuffer> readBlocks() {
+    return Iterators.transform(blocks.iterator(), Block::read);
   }
 
   /** It starts at the newest block, so that it need not visit those of earlier calls. */

@@ -30,7 +30,12 @@ final class RankBound {
   }
 
   RankBound(TopK topK) {
-    limit = topK.limit();
+    this(topK, topK.limit());
+  }
+
+  /** Creates the bound that {@code topK} would have with another {@code limit}. */
+  RankBound(TopK topK, int limit) {
+    this.limit = limit;
     distinctPrefixes = topK.function() == RankFunction.DENSE_RANK ? new HashSet<>() : null;
   }
 

@@ -1,6 +1,8 @@
 package dev.spillway.engine.running;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A binary min-heap of the groups of one top-k partition, by the two longs of their rank prefix.
@@ -16,8 +18,27 @@ final class RankHeap {
   private long[] entries = new long[ENTRY_LENGTH];
   private int size;
 
+  /** No group of this partition that has left the heap for the disk has a lower prefix. */
+  private RankBound.@Nullable Prefix coldBound;
+
   int getSize() {
     return size;
+  }
+
+  RankBound.@Nullable Prefix findColdBound() {
+    return coldBound;
+  }
+
+  /** Removes all groups. Those that are not in {@code keptGroups} move to the disk. */
+  void clear(BitSet keptGroups) {
+    for (int index = 0; index < size; index++) {
+      if (!keptGroups.get(getGroup(index))
+          && (coldBound == null || getPrefix(index).compareTo(coldBound) < 0)) {
+        coldBound = getPrefix(index);
+      }
+    }
+    entries = new long[ENTRY_LENGTH];
+    size = 0;
   }
 
   long getMemoryBytes() {

@@ -1,6 +1,7 @@
 package dev.spillway.engine.running;
 
 import dev.spillway.engine.aggregate.KeyIndex;
+import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.result.GroupClassifier;
@@ -12,6 +13,9 @@ import java.util.List;
 
 /** The groups of one table that pass HAVING, in a {@link RankHeap} for each top-k partition. */
 final class RankIndex {
+  /** A heap keeps this share of its groups in memory, so that the others seldom reach the top. */
+  private static final int RESERVE_DIVISOR = 16;
+
   private final TopK topK;
   private final KeyIndex partitions;
 
@@ -78,6 +82,10 @@ final class RankIndex {
     }
   }
 
+  boolean contains(int group) {
+    return positions[group] != 0;
+  }
+
   /** Does nothing if {@code group} is not ranked. */
   void remove(int group) {
     if (positions[group] == 0) {
@@ -86,7 +94,7 @@ final class RankIndex {
     int partition = isPartitioned() ? partitionByGroup[group] : 0;
     RankHeap heap = heaps.get(partition);
     heap.remove(group, positions);
-    if (heap.getSize() == 0) {
+    if (heap.getSize() == 0 && heap.findColdBound() == null) {
       heaps.set(partition, new RankHeap());
       heapBytes += heaps.get(partition).getMemoryBytes() - heap.getMemoryBytes();
       partitions.remove(partition);
@@ -95,26 +103,49 @@ final class RankIndex {
   }
 
   /**
-   * Adds the groups that can be in the top-k to {@code candidates}.
+   * Adds the groups that can be in the top-k to {@code candidates}. Returns false if a group on
+   * disk can be one too.
    *
    * @param overallBound the bound of an overall top-k, which the tables of a step share
    */
-  void selectCandidates(RankBound overallBound, BitSet candidates) {
+  boolean trySelectCandidates(RankBound overallBound, BitSet candidates) {
     for (RankHeap heap : heaps) {
-      if (isPartitioned() && heap.getSize() <= topK.limit()) {
+      RankBound.Prefix coldBound = heap.findColdBound();
+      if (isPartitioned() && heap.getSize() <= topK.limit() && coldBound == null) {
         for (int index = 0; index < heap.getSize(); index++) {
           candidates.set(heap.getGroup(index));
         }
-      } else if (heap.getSize() > 0) {
-        searchHeap(heap, isPartitioned() ? new RankBound(topK) : overallBound, candidates);
+      } else {
+        RankBound bound = isPartitioned() ? new RankBound(topK) : overallBound;
+        searchHeap(heap, bound, candidates);
+        if (coldBound != null && bound.admits(coldBound)) {
+          return false;
+        }
       }
     }
+    return true;
+  }
+
+  /** Adds the best groups of each partition to {@code keptGroups}, far more than a step needs. */
+  void selectReserve(BitSet keptGroups) {
+    for (RankHeap heap : heaps) {
+      int share = topK.function() == RankFunction.DENSE_RANK ? 0 : heap.getSize() / RESERVE_DIVISOR;
+      searchHeap(heap, new RankBound(topK, 2 * topK.limit() + share), keptGroups);
+    }
+  }
+
+  /** Removes all groups. The caller must put {@code keptGroups} again, under any numbers. */
+  void clear(BitSet keptGroups) {
+    heaps.forEach(heap -> heap.clear(keptGroups));
+    heapBytes = heaps.stream().mapToLong(RankHeap::getMemoryBytes).sum();
+    positions = new int[0];
+    partitionByGroup = new int[0];
   }
 
   /** Searches breadth first. No entry below one that the bound rejects can be better. */
   private static void searchHeap(RankHeap heap, RankBound bound, BitSet candidates) {
     List<Integer> admitted = new ArrayList<>();
-    if (bound.offer(heap.getPrefix(0))) {
+    if (heap.getSize() > 0 && bound.offer(heap.getPrefix(0))) {
       admitted.add(0);
     }
     for (int next = 0; next < admitted.size(); next++) {

@@ -175,13 +175,22 @@ public final class RunningState implements AutoCloseable {
   }
 
   /**
-   * Frees a quarter of the memory or more, if it can. It starts with what steps read least. If
+   * Frees at least {@code byteCount} of memory, if it can. It starts with what steps read least. If
    * {@code store} throws, the state stays valid, and needs the blocks that were written before.
    */
-  public void spillState(BlockStore store) {
-    long targetBytes = getMemoryBytes() * 3 / 4;
+  public void spillState(BlockStore store, long byteCount) {
+    long targetBytes = getMemoryBytes() - byteCount;
     shards.forEach(shard -> shard.spillSteps(store));
     shrinkShards(targetBytes, shard -> shard.spillLargeSets(store));
+    GroupClassifier classifier = createClassifier(window.getStepEnd(endMillis));
+    shrinkShards(
+        targetBytes,
+        shard -> {
+          // An evicted shard has a buffer to spill, and that costs later steps nothing.
+          if (!shard.trySpillColdGroups(classifier, store) && shard.isEvicted()) {
+            shard.evict(store);
+          }
+        });
     shrinkShards(
         targetBytes,
         shard -> {
@@ -210,8 +219,12 @@ public final class RunningState implements AutoCloseable {
   /** Reads spilled groups back into memory, as far as about {@code freeBytes} suffice. */
   public void loadSpilledState(long freeBytes) {
     long remainingBytes = freeBytes;
+    // Cold groups slow a step only a little, so loading them must not delay it much either.
+    boolean canLoadColdGroups = true;
     for (Shard shard : shards) {
-      if (shard.isEvicted() && shard.estimateLoadBytes() <= remainingBytes) {
+      boolean isLoadable = shard.isEvicted() || (canLoadColdGroups && shard.hasColdGroups());
+      if (isLoadable && shard.estimateLoadBytes() <= remainingBytes) {
+        canLoadColdGroups = false;
         remainingBytes += shard.getMemoryBytes();
         shard.loadTable();
         remainingBytes -= shard.getMemoryBytes();

@@ -2,15 +2,17 @@ package dev.spillway.engine.running;
 
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.RunningTable;
-import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.aggregate.ValueSetAccumulator;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.result.GroupClassifier;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,16 +21,17 @@ import org.jspecify.annotations.Nullable;
  * The running state of a small range of virtual groups. It is the unit of all work that is linear
  * in the state, such as rehashing and spilling, so none of that takes long.
  *
- * <p>The invariant: the window's committed input is the table merged with the buffer. A shard is in
- * one of two states:
+ * <p>The invariant: the window's committed input is the table, merged with the buffer and the cold
+ * groups. A shard is in one of two states:
  *
  * <ul>
  *   <li><em>Resident.</em> The table of a HOP has the complete steps, and the buffer has the panes
  *       of the current one. In any other window the buffer is empty. Large sets of values in the
- *       table can be on disk.
+ *       table can be on disk, and so can the earlier input of rarely used groups. A step reads only
+ *       what it changes of those.
  *   <li><em>Evicted.</em> There is no table in memory. A HOP has its complete steps in its log, and
- *       any other window has all its groups in the buffer. Each step that changes any of them
- *       merges them all again.
+ *       any other window has all its groups in the buffer. The cold groups stay as they are. Each
+ *       step that changes any group merges them all again, so this is the last resort.
  * </ul>
  */
 final class Shard {
@@ -46,11 +49,16 @@ final class Shard {
   /** A larger table is evicted however long its log is, because memory must be freed somewhere. */
   private static final int MAX_PINNED_TABLE_BYTES = 256 << 10;
 
-  private static final int MAX_RESIDENT_ROW_BYTES = 16 << 10;
+  /** Larger groups never become cold, because each change would read the whole group again. */
+  private static final int MAX_COLD_GROUP_BYTES = 4 << 10;
+
+  /** A step may load cold groups of up to this many blocks of the store into memory. */
+  private static final int MAX_LOADED_BLOCK_COUNT = 512;
 
   private final double phase;
   private final boolean isSliding;
-  private final StepLog log = new StepLog();
+  private final ColdGroups cold;
+  private StepLog log = new StepLog();
   private final GroupBuffer buffer;
   private ViewDefinition view;
 
@@ -60,18 +68,18 @@ final class Shard {
   /** The step that has the number 0 in the table. */
   private long baseStep;
 
-  /** Where its groups are while it is evicted, and otherwise null. */
-  private @Nullable BlockStore evictionStore;
+  /** It is null while the shard is resident. */
+  private @Nullable Eviction eviction;
+
+  /** Where its cold groups are, if it has had any since its table was created. */
+  private @Nullable BlockStore coldStore;
+
+  /** The table's size after the last attempt to spill cold groups, and a group's before it. */
+  private long hotTableBytes;
+
+  private long bytesPerGroup;
 
   private List<? extends Executor> helperThreads = List.of();
-
-  /** The output of an evicted shard for a step without input, until its groups change. */
-  private @Nullable BlockQueue cachedRows;
-
-  /** The sizes when the shard last had a table, which estimate those of an evicted shard. */
-  private long evictedGroupCount;
-
-  private long evictedTableBytes;
 
   /** {@code phase} is from 0 to 1. Shards that differ in it do rare work at different steps. */
   Shard(ViewDefinition view, double phase) {
@@ -79,30 +87,41 @@ final class Shard {
     this.phase = phase;
     isSliding = view.window().kind() == Window.Kind.HOP;
     buffer = new GroupBuffer(view);
+    cold = new ColdGroups(view);
   }
 
   boolean isEmpty() {
-    return table == null && buffer.isEmpty() && log.isEmpty();
+    return table == null && buffer.isEmpty() && log.isEmpty() && cold.isEmpty();
+  }
+
+  boolean hasColdGroups() {
+    return !cold.isEmpty();
   }
 
   boolean isEvicted() {
-    return evictionStore != null;
+    return eviction != null;
   }
 
   long getGroupCount() {
-    return table == null ? evictedGroupCount : table.getTable().getLiveGroupCount();
+    if (eviction != null) {
+      return eviction.getGroupCount();
+    }
+    return table == null ? 0 : (long) table.getTable().getLiveGroupCount() + cold.getGroupCount();
   }
 
   long getMemoryBytes() {
     return log.getMemoryBytes()
         + buffer.getMemoryBytes()
-        + (cachedRows == null ? 0 : cachedRows.getMemoryBytes())
+        + cold.getMemoryBytes()
+        + (eviction == null ? 0 : eviction.getMemoryBytes())
         + (table == null ? 0 : table.getMemoryBytes());
   }
 
   /** Returns an estimate of the memory that {@link #loadTable} would add. */
   long estimateLoadBytes() {
-    return Math.max(evictedTableBytes, 2 * (log.getContentBytes() + buffer.getContentBytes()));
+    long encodedBytes = log.getContentBytes() + buffer.getContentBytes() + cold.getContentBytes();
+    long tableBytes = eviction == null ? getSpilledSetBytes() : eviction.getTableBytes();
+    return bytesPerGroup * cold.getGroupCount() + Math.max(tableBytes, 2 * encodedBytes);
   }
 
   /** Returns the memory that {@link #loadSpilledSets} would add. */
@@ -147,6 +166,14 @@ final class Shard {
             table.expireStep(groups, (int) (expiredStep - baseStep));
           }
         });
+    cold.expireSteps(
+        firstStep,
+        groups -> {
+          dropCachedRows();
+          if (table != null) {
+            table.expireColdStep(groups);
+          }
+        });
     buffer.drainBlocks(
         block -> {
           if (!isEvicted()) {
@@ -158,7 +185,7 @@ final class Shard {
             log.append(block.read(), step);
           }
         });
-    if (log.isEmpty()) {
+    if (log.isEmpty() && cold.isEmpty()) {
       clear();
     } else if (table != null) {
       table.removeExpiredGroups();
@@ -170,6 +197,7 @@ final class Shard {
     RunningTable groups = table == null ? null : table.getTable();
     if (!isSliding
         || groups == null
+        || !cold.isEmpty()
         || getSpilledSetBytes() > 0
         || log.getContentBytes() > (long) MAX_LOG_BYTES_PER_FREED_GROUP * groups.getCapacity()
         || groups.getCapacity()
@@ -177,7 +205,7 @@ final class Shard {
       return false;
     }
     dropTable();
-    log.readEntries(this::addToTable);
+    addLogToTable();
     return true;
   }
 
@@ -189,73 +217,66 @@ final class Shard {
 
   /** Passes on the groups that can have a row, with the {@code inputGroups} of {@code input}. */
   void finishStep(GroupTable input, int[] inputGroups, StepOutput output) {
-    if (isEmpty() && inputGroups.length == 0) {
-      return;
-    }
-    if (evictionStore != null) {
-      if (inputGroups.length > 0 || GroupClassifier.dependsOnWindow(view)) {
-        finishEvictedStep(input, inputGroups, output);
-      } else {
-        getCachedRows(output.classifier(), evictionStore).readBlocks(output.consumer());
-      }
-      return;
-    }
-    IndexedTable current = table == null ? new IndexedTable(view, phase) : table;
-    if (GroupClassifier.dependsOnWindow(view)) {
-      current.markAllStale();
-    }
-    if (buffer.isEmpty()) {
-      current.finishStep(input, inputGroups, output);
-    } else {
-      GroupTable pending = new GroupTable(view);
-      pending.setHelperThreads(helperThreads);
-      buffer.readBlocks(pending::merge);
-      GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(pending::merge);
-      current.finishStep(pending, pending.listGroups(), output);
-    }
-  }
-
-  private BlockQueue getCachedRows(GroupClassifier classifier, BlockStore store) {
-    if (cachedRows == null) {
-      BlockQueue rows = new BlockQueue();
-      cachedRows = rows;
-      Consumer<ByteBuffer> addRows =
-          bytes -> {
-            rows.add(new Block(bytes));
-            if (rows.getContentBytes() > MAX_RESIDENT_ROW_BYTES) {
-              rows.spillBlocks(store);
-            }
+    if (eviction != null) {
+      Eviction.Input allInput =
+          sorter -> {
+            log.readEntries().forEachRemaining(entry -> sorter.addGroups(entry.groups()));
+            cold.readGroups(sorter::addGroups);
+            readPendingInput(input, inputGroups, sorter::addGroups);
           };
-      // The bound of the other shards can be lower at a later step, so these rows get their own.
-      finishEvictedStep(
-          new GroupTable(view),
-          new int[0],
-          new StepOutput(classifier, view.topK().map(RankBound::new), addRows));
-    }
-    return cachedRows;
-  }
-
-  private void dropCachedRows() {
-    if (cachedRows != null) {
-      cachedRows.clear();
-      cachedRows = null;
-    }
-  }
-
-  /** Treats the whole window as pending input of an empty table, one key range at a time. */
-  private void finishEvictedStep(GroupTable input, int[] inputGroups, StepOutput output) {
-    try (GroupSorter sorter = new GroupSorter(view, evictionStore)) {
-      log.readEntries((groups, _) -> sorter.addGroups(groups));
-      buffer.readBlocks(sorter::addGroups);
-      GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(sorter::addGroups);
-      // The sets of a HOP also have counts, which double their size.
-      evictedTableBytes = (isSliding ? 2 : 1) * sorter.getTableBytes();
-      evictedGroupCount = 0;
-      for (var ranges = sorter.readRanges(); ranges.hasNext(); ) {
-        SortedRuns.Range range = ranges.next();
-        evictedGroupCount += range.groups().length;
-        new IndexedTable(view, phase).finishStep(range.table(), range.groups(), output);
+      if (inputGroups.length > 0 || GroupClassifier.dependsOnWindow(view)) {
+        eviction.finishStep(view, allInput, output);
+      } else {
+        eviction.finishUnchangedStep(view, allInput, output);
       }
+    } else if (!tryFinishResidentStep(input, inputGroups, output)) {
+      // The shared bound has already counted some of the groups.
+      finishWithAllColdGroups(input, inputGroups, output.withOwnBound(view, output.consumer()));
+    }
+  }
+
+  private boolean tryFinishResidentStep(GroupTable input, int[] inputGroups, StepOutput output) {
+    GroupTable pending = input;
+    int[] pendingGroups = inputGroups;
+    if (!buffer.isEmpty()) {
+      pending = new GroupTable(view);
+      pending.setHelperThreads(helperThreads);
+      readPendingInput(input, inputGroups, pending::merge);
+      pendingGroups = pending.listGroups();
+    }
+    if (table == null) {
+      if (pendingGroups.length > 0) {
+        IndexedTable.finishWithoutState(view, pending, pendingGroups, output);
+      }
+      return true;
+    }
+    if (GroupClassifier.dependsOnWindow(view)) {
+      table.markAllStale();
+    }
+    return table.tryFinishStep(pending, pendingGroups, output);
+  }
+
+  private void readPendingInput(
+      GroupTable input, int[] inputGroups, Consumer<ByteBuffer> consumer) {
+    buffer.readBlocks(consumer);
+    GroupBuffer.encodeBlocks(input, inputGroups).forEachRemaining(consumer);
+  }
+
+  /** Loads the cold groups for one step, and then chooses anew which of them stay in memory. */
+  private void finishWithAllColdGroups(GroupTable input, int[] inputGroups, StepOutput output) {
+    BlockStore store = Objects.requireNonNull(coldStore);
+    boolean hadColdGroups = !cold.isEmpty();
+    if (!hadColdGroups) {
+      // They have expired, and only the index still expects them.
+      Objects.requireNonNull(table).resetIndex(view);
+    } else if (estimateLoadBytes() > (long) MAX_LOADED_BLOCK_COUNT * store.blockBytes()) {
+      evict(store);
+    } else {
+      loadTable();
+    }
+    finishStep(input, inputGroups, output);
+    if (hadColdGroups && !trySpillColdGroups(output.classifier(), store) && isWorthEvicting()) {
+      evict(store);
     }
   }
 
@@ -278,6 +299,59 @@ final class Shard {
     }
   }
 
+  /**
+   * Moves the input of the rarely used groups to {@code store}. Returns false if that would free
+   * too little: it rewrites the log and all cold groups, so the table must have doubled since.
+   */
+  boolean trySpillColdGroups(GroupClassifier classifier, BlockStore store) {
+    if (table == null
+        || GroupClassifier.selectsAllGroups(view)
+        || GroupClassifier.dependsOnWindow(view)
+        || getSpilledSetBytes() > 0
+        || table.getMemoryBytes()
+            > (long) MAX_COLD_GROUP_BYTES * table.getTable().getPeakGroupCount()
+        || cold.getContentBytes() > (long) MAX_COLD_GROUP_BYTES * cold.getGroupCount()
+        || table.getMemoryBytes() < 2 * hotTableBytes + cold.getMemoryBytes() / 2
+        || log.getContentBytes() > MAX_READ_FACTOR * table.getMemoryBytes()) {
+      return false;
+    }
+    table.refreshIndex(classifier);
+    BitSet hotGroups = table.selectHotGroups();
+    int groupCount = table.getTable().getPeakGroupCount();
+    if (hotGroups.cardinality() > groupCount / 2) {
+      hotTableBytes = table.getMemoryBytes();
+      return false;
+    }
+    bytesPerGroup = table.getMemoryBytes() / groupCount;
+    moveColdGroups(table, hotGroups, store);
+    coldStore = store;
+    table.refreshIndex(classifier);
+    spillSteps(store);
+    hotTableBytes = table.getMemoryBytes();
+    return true;
+  }
+
+  /** If {@code store} throws, nothing changes. */
+  private void moveColdGroups(IndexedTable indexed, BitSet hotGroups, BlockStore store) {
+    RunningTable groups = indexed.getTable();
+    Iterator<StepLog.Entry> entries =
+        isSliding
+            ? log.readEntries()
+            : Iterators.transform(encodeTable(groups), block -> new StepLog.Entry(block, 0));
+    ColdInput coldInput = new ColdInput(view);
+    StepLog hotInput = coldInput.splitEntries(entries, groups, hotGroups);
+    GroupTable hotKeys = groups.copyKeys(IndexedTable.listGroups(hotGroups));
+    cold.addInput(coldInput, hotKeys, store).forEach(returned -> hotInput.append(returned, 0));
+    indexed.retainKeys(hotGroups);
+    setHelperThreads(helperThreads);
+    log.clear();
+    log = hotInput;
+    addLogToTable();
+    if (!isSliding) {
+      log.clear();
+    }
+  }
+
   /** Returns whether {@link #evict} frees enough to justify what each later step would read. */
   boolean isWorthEvicting() {
     if (table == null) {
@@ -291,50 +365,73 @@ final class Shard {
 
   /** Moves everything to {@code store}. */
   void evict(BlockStore store) {
-    if (table != null) {
-      if (!isSliding) {
-        RunningTable groups = table.getTable();
-        buffer.replaceBlocks(
-            GroupBuffer.encodeBlocks(groups.asGroupTable(), groups.listLiveGroups()), store);
-      }
-      evictedGroupCount = getGroupCount();
-      evictedTableBytes = table.getMemoryBytes() + getSpilledSetBytes();
+    if (table != null && !isSliding) {
+      buffer.replaceBlocks(encodeTable(table.getTable()), store);
+    }
+    if (eviction == null) {
+      long tableBytes = table == null ? 0 : table.getMemoryBytes() + getSpilledSetBytes();
+      eviction = new Eviction(store, getGroupCount(), tableBytes);
       dropTable();
     }
-    evictionStore = store;
     log.spillPages(store);
     buffer.spillBlocks(store);
   }
 
-  /** Makes an evicted shard resident. */
+  /** Reads the groups of an evicted shard, and the cold groups, into the table. */
   void loadTable() {
     dropCachedRows();
-    evictionStore = null;
-    evictedGroupCount = 0;
-    evictedTableBytes = 0;
-    log.readEntries(this::addToTable);
-    if (!isSliding) {
-      buffer.drainBlocks(
-          block -> {
-            addToTable(block.read(), 0);
-            block.release();
-          });
+    eviction = null;
+    hotTableBytes = 0;
+    if (isSliding) {
+      StepLog merged = new StepLog();
+      StepLog.mergeEntries(log.readEntries(), cold.getLog().readEntries())
+          .forEachRemaining(entry -> merged.append(entry.groups(), entry.step()));
+      log.clear();
+      log = merged;
+      cold.clear();
+      dropTable();
+      addLogToTable();
+      return;
+    }
+    cold.readGroups(block -> addToTable(block, 0));
+    cold.clear();
+    buffer.drainBlocks(
+        block -> {
+          addToTable(block.read(), 0);
+          block.release();
+        });
+    if (table != null) {
+      table.resetIndex(view);
     }
   }
 
   void clear() {
     log.clear();
+    cold.clear();
     buffer.clear();
     dropCachedRows();
     dropTable();
-    evictionStore = null;
-    evictedGroupCount = 0;
-    evictedTableBytes = 0;
+    eviction = null;
+    hotTableBytes = 0;
+  }
+
+  private void dropCachedRows() {
+    if (eviction != null) {
+      eviction.dropCachedRows();
+    }
+  }
+
+  private static Iterator<ByteBuffer> encodeTable(RunningTable groups) {
+    return GroupBuffer.encodeBlocks(groups.asGroupTable(), groups.listLiveGroups());
+  }
+
+  private void addLogToTable() {
+    log.readEntries().forEachRemaining(entry -> addToTable(entry.groups(), entry.step()));
   }
 
   private void addToTable(ByteBuffer groups, long step) {
     if (table == null) {
-      table = new IndexedTable(view, phase);
+      table = new IndexedTable(view, phase, cold);
       baseStep = step;
       setHelperThreads(helperThreads);
     }

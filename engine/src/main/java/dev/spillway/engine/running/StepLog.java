@@ -3,8 +3,14 @@ package dev.spillway.engine.running;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /**
  * The steps of a HOP that have not expired, the oldest first. An entry is the number of a step and
@@ -20,6 +26,27 @@ final class StepLog {
   private final BlockQueue pages = new BlockQueue();
   private WireWriter tail = new WireWriter(0);
 
+  /** {@code groups} is a result of {@code GroupTable.encodeGroups}. */
+  record Entry(ByteBuffer groups, long step) {
+    static Entry readFrom(WireReader reader) {
+      long step = reader.readSignedVarLong();
+      return new Entry(reader.readBuffer(), step);
+    }
+
+    WireWriter writeTo(WireWriter writer) {
+      return writer.writeSignedVarLong(step).writeBytes(groups);
+    }
+
+    ByteBuffer encode() {
+      return writeTo(new WireWriter(24 + groups.remaining())).toBuffer();
+    }
+  }
+
+  /** Merges the entries of two logs. */
+  static Iterator<Entry> mergeEntries(Iterator<Entry> left, Iterator<Entry> right) {
+    return Iterators.mergeSorted(left, right, Comparator.comparingLong(Entry::step));
+  }
+
   long getMemoryBytes() {
     return head.capacity() + pages.getMemoryBytes() + 2L * tail.size();
   }
@@ -33,16 +60,26 @@ final class StepLog {
   }
 
   void append(ByteBuffer groups, long step) {
-    writeEntry(tail, groups, step);
+    new Entry(groups, step).writeTo(tail);
     if (tail.size() >= PAGE_BYTES) {
       sealTail();
     }
   }
 
+  /** Appends {@code entries}, and moves each full page to {@code store} at once. */
+  void appendAll(Iterator<Entry> entries, BlockStore store) {
+    entries.forEachRemaining(
+        entry -> {
+          append(entry.groups, entry.step);
+          pages.spillBlocks(store);
+        });
+    spillPages(store);
+  }
+
   /** As {@link #append}, for groups that are on disk, and stay there as a page of their own. */
   void appendSpilled(Block groups, long step) {
     sealTail();
-    groups.setDecorator(bytes -> writeEntry(new WireWriter(), bytes, step).toBuffer());
+    groups.setDecorator(bytes -> new Entry(bytes, step).encode());
     pages.add(groups);
   }
 
@@ -56,11 +93,11 @@ final class StepLog {
         head = pages.removeBytes();
       }
       WireReader reader = new WireReader(head);
-      long step = reader.readSignedVarLong();
-      if (step >= firstStep) {
+      Entry entry = Entry.readFrom(reader);
+      if (entry.step >= firstStep) {
         return;
       }
-      consumer.accept(reader.readBuffer(), step);
+      consumer.accept(entry.groups, entry.step);
       head =
           reader.remaining() == 0
               ? ByteBuffer.allocate(0)
@@ -68,11 +105,12 @@ final class StepLog {
     }
   }
 
-  /** Passes the groups and the step of each entry to {@code consumer}. */
-  void readEntries(ObjLongConsumer<ByteBuffer> consumer) {
-    readPage(head, consumer);
-    pages.readBlocks(page -> readPage(page, consumer));
-    readPage(tail.toBuffer(), consumer);
+  /** The log must not change until the last entry has been read. */
+  Iterator<Entry> readEntries() {
+    Stream<Iterator<ByteBuffer>> parts =
+        Stream.of(
+            List.of(head).iterator(), pages.readBlocks(), List.of(tail.toBuffer()).iterator());
+    return Iterators.flatten(Iterators.flatten(parts.iterator(), part -> part), StepLog::readPage);
   }
 
   void spillPages(BlockStore store) {
@@ -95,14 +133,11 @@ final class StepLog {
     }
   }
 
-  private static WireWriter writeEntry(WireWriter page, ByteBuffer groups, long step) {
-    return page.writeSignedVarLong(step).writeBytes(groups);
-  }
-
-  private static void readPage(ByteBuffer page, ObjLongConsumer<ByteBuffer> consumer) {
+  private static Iterator<Entry> readPage(ByteBuffer page) {
+    List<Entry> entries = new ArrayList<>();
     for (WireReader reader = new WireReader(page); reader.remaining() > 0; ) {
-      long step = reader.readSignedVarLong();
-      consumer.accept(reader.readBuffer(), step);
+      entries.add(Entry.readFrom(reader));
     }
+    return entries.iterator();
   }
 }

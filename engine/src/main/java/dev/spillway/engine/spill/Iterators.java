@@ -1,9 +1,11 @@
 package dev.spillway.engine.spill;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Views of iterators over large elements, few of which fit the heap at once. */
 public final class Iterators {
@@ -43,6 +45,40 @@ public final class Iterators {
           throw new NoSuchElementException();
         }
         return current.next();
+      }
+    };
+  }
+
+  /** Returns the next element, or null if there is none. */
+  public static <T> @Nullable T poll(Iterator<T> source) {
+    return source.hasNext() ? source.next() : null;
+  }
+
+  /** Merges two iterators whose elements are in {@code order}. It reads one ahead in each. */
+  public static <T> Iterator<T> mergeSorted(
+      Iterator<T> left, Iterator<T> right, Comparator<T> order) {
+    return new Iterator<>() {
+      private @Nullable T nextLeft = poll(left);
+      private @Nullable T nextRight = poll(right);
+
+      @Override
+      public boolean hasNext() {
+        return nextLeft != null || nextRight != null;
+      }
+
+      @Override
+      public T next() {
+        T next;
+        if (nextLeft != null && (nextRight == null || order.compare(nextLeft, nextRight) <= 0)) {
+          next = nextLeft;
+          nextLeft = poll(left);
+        } else if (nextRight != null) {
+          next = nextRight;
+          nextRight = poll(right);
+        } else {
+          throw new NoSuchElementException();
+        }
+        return next;
       }
     };
   }
