@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.running;
 
+import dev.spillway.log.state.Member;
+import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
@@ -157,9 +159,24 @@ public final class StateReplica {
     return isLoaded;
   }
 
-  /** Returns whether it is loading, and a merge waits for that. */
+  /** Returns whether this node owns a step that waits for it, as opposed to hedging that step. */
+  private boolean isAwaited() {
+    if (requests.isEmpty()) {
+      return false;
+    }
+    StepWindow window = requests.firstEntry().getValue().window;
+    KeyGroupOwners owners = context.getState().getKeyGroupOwners();
+    Member owner = owners.getOwner(window.getStages().getFirst(), getGroup(window));
+    return owner.incarnation() == context.incarnation();
+  }
+
+  private int getGroup(StepWindow window) {
+    return window.getKeyGroups().getKeyGroup(range.first());
+  }
+
+  /** Returns whether it is loading, and a step that this node owns waits for that. */
   boolean isLoadAwaited() {
-    return !isLoaded && hasRequests() && reader != null && table != null && !table.isBlocked();
+    return !isLoaded && reader != null && table != null && !table.isBlocked() && isAwaited();
   }
 
   boolean hasRequests() {
@@ -230,7 +247,7 @@ public final class StateReplica {
         || step.endMillis() > context.getState().getTimeMillis()) {
       return false;
     }
-    int ownGroup = window.getKeyGroups().getKeyGroup(range.first());
+    int ownGroup = getGroup(window);
     return !window.getKeyGroups().getRange(ownGroup).equals(range)
         || !window.getStages().getFirst().isPending(ownGroup);
   }
@@ -315,7 +332,7 @@ public final class StateReplica {
             // After a restart of all nodes, the standbys leave the cores and the disk to the
             // owners.
             return !target.isBlocked()
-                && (isLoaded || hasRequests() || !isAnyLoadAwaited.getAsBoolean());
+                && (isLoaded || isAwaited() || !isAnyLoadAwaited.getAsBoolean());
           }
 
           @Override
