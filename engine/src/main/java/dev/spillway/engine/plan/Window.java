@@ -45,9 +45,14 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
     return new Window(Kind.TUMBLE, sizeMillis, sizeMillis, 0);
   }
 
+  /** Returns whether a new view starts inside a window, instead of waiting for the next one. */
+  public boolean isLong() {
+    return kind != Kind.TUMBLE || sizeMillis > MAX_STATELESS_MILLIS;
+  }
+
   /** Returns whether the view keeps its aggregates from one pane to the next. */
   public boolean hasRunningState() {
-    return kind != Kind.TUMBLE || sizeMillis > MAX_STATELESS_MILLIS || offsetMillis != 0;
+    return isLong() || offsetMillis != 0;
   }
 
   /** Returns the number of steps of the longest window. */

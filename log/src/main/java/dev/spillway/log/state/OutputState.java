@@ -193,10 +193,10 @@ final class OutputState {
 
     /**
      * Returns the first window that has not ended and does not start before {@code earliestMillis},
-     * which is 0 for a table without input. Running state can start with any pane of a step.
+     * which is 0 for a table without input. A long window can start with any pane of a step.
      */
     long getFirstWindowStart(long earliestMillis, long nowMillis) {
-      return hasRunningState() && earliestMillis != 0
+      return view.isPresent() && view.get().window().isLong() && earliestMillis != 0
           ? Math.max(alignPaneStart(nowMillis), alignPaneEnd(earliestMillis - 1))
           : Math.max(alignStart(nowMillis), alignEnd(earliestMillis - 1));
     }

@@ -94,6 +94,15 @@ class StateLogTest {
   }
 
   @Test
+  void shortTumbleWithAnOffsetWaitsForItsNextWindow() {
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    deploy(new Window(Kind.TUMBLE, 10_000, 10_000, 3000));
+    sequencer.runFor(Duration.ofSeconds(13));
+
+    assertThat(listBounds()).containsExactly(List.of(3000L, 13_000L));
+  }
+
+  @Test
   void onlyAReplacementOfTheAggregateRestartsTheState() {
     deploy(TODAY);
     runSecond();
