@@ -38,7 +38,7 @@ What the present kinds did not need, and so is still missing:
 
 ## Recipes
 
-None of these is built, so treat them as first drafts. Each ends with a view in the simulator's `Schema`.
+These are first drafts. [Long windows](long-windows.md) says how the first three were built instead. Each ends with a view in the simulator's `Schema`.
 
 ### Long state, for all that follow
 

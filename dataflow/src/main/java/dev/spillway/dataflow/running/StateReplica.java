@@ -1,13 +1,13 @@
 package dev.spillway.dataflow.running;
 
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.VirtualGroupRange;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.log.state.KeyGroupOwners;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.StateLog;
 import dev.spillway.log.state.StateSegment;
 import dev.spillway.log.state.Step;
