@@ -2,12 +2,9 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** A keyed view with two partitions and windows of two seconds, in a cluster that grows. */
@@ -16,7 +13,8 @@ class KeyGroupChangeTest {
   private static final long START = 1_000_000;
   private static final long WINDOW_MILLIS = 2000;
 
-  private final SequencerFixture sequencer = new SequencerFixture(createKeyedView());
+  private final SequencerFixture sequencer =
+      new SequencerFixture(SequencerFixture.createKeyedView(VIEW_ID, WINDOW_MILLIS));
 
   @Test
   void windowAndItsPanesKeepTheKeyGroupsOfTheirFirstInput() {
@@ -78,22 +76,5 @@ class KeyGroupChangeTest {
     IntervalId windowId = SequencerFixture.getWindowId(VIEW_ID, START);
     return sequencer.commitChunk(
         new ResultHeader(windowId, group, 0, true, rowCount, 10, 0, 0, 0), 0);
-  }
-
-  private static ViewDefinition createKeyedView() {
-    Expression always = Expression.Literal.TRUE;
-    return new ViewDefinition(
-        VIEW_ID,
-        "keyed",
-        "",
-        SequencerFixture.TABLE_ID,
-        WINDOW_MILLIS,
-        Optional.empty(),
-        always,
-        List.of(always),
-        List.of(),
-        always,
-        Optional.empty(),
-        List.of());
   }
 }

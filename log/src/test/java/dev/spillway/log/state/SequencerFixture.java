@@ -16,19 +16,19 @@ import java.util.List;
 import java.util.Optional;
 
 /** Drives one state, and checks after every entry that a copy restored from a snapshot agrees. */
-final class SequencerFixture {
+public final class SequencerFixture {
   static final int TABLE_ID = 1;
   static final TableDefinition TABLE =
       new TableDefinition(TABLE_ID, "events", "", false, List.of(), List.of());
 
-  final SequencerState state = new SequencerState();
+  public final SequencerState state = new SequencerState();
   final List<AppendResult> outcomes = new ArrayList<>();
   long timeMillis = 1_000_000;
   int entryVersion = SequencerEntry.VERSION;
   private final long[] counters = new long[ProposalKind.COUNT];
   private int incarnation = 1;
 
-  SequencerFixture(ViewDefinition... views) {
+  public SequencerFixture(ViewDefinition... views) {
     this(FeatureRange.SUPPORTED, views);
   }
 
@@ -39,6 +39,23 @@ final class SequencerFixture {
         new Command.Register(
             0, 1, 0, new NodeAddresses(address, address, address), false, features));
     setViews(views);
+  }
+
+  public static ViewDefinition createKeyedView(int id, long windowMillis) {
+    Expression always = Expression.Literal.TRUE;
+    return new ViewDefinition(
+        id,
+        "keyed",
+        "",
+        TABLE_ID,
+        windowMillis,
+        Optional.empty(),
+        always,
+        List.of(always),
+        List.of(),
+        always,
+        Optional.empty(),
+        List.of());
   }
 
   static ViewDefinition createView(int id, long windowMillis) {
@@ -76,7 +93,7 @@ final class SequencerFixture {
     apply(List.of(Proposal.create(ProposalId.LEADER, command)));
   }
 
-  void advanceTo(long newTimeMillis) {
+  public void advanceTo(long newTimeMillis) {
     timeMillis = newTimeMillis;
     apply(List.of());
   }
@@ -106,7 +123,7 @@ final class SequencerFixture {
     return ProposalId.create(incarnation, kind, ++counters[kind.getIndex()]);
   }
 
-  AppendResult append(ProducerKey key, int recordCount, long digest) {
+  public AppendResult append(ProducerKey key, int recordCount, long digest) {
     return append(new BatchDescriptor(TABLE_ID, 0, key, recordCount, digest, 100));
   }
 
@@ -139,11 +156,11 @@ final class SequencerFixture {
         replicaId);
   }
 
-  static IntervalId.Window getWindowId(int encodedOutputId, long startMillis) {
+  public static IntervalId.Window getWindowId(int encodedOutputId, long startMillis) {
     return new IntervalId.Window(OutputId.decode(encodedOutputId), startMillis);
   }
 
-  long commitChunk(ResultHeader header, int replicaId) {
+  public long commitChunk(ResultHeader header, int replicaId) {
     long id = allocateId(ProposalKind.RESULT);
     Optional<ChunkDescriptor> chunk =
         Optional.of(new ChunkDescriptor(id, 10, 0, List.of(replicaId), incarnation))
