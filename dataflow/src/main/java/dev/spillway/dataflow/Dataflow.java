@@ -168,6 +168,7 @@ public final class Dataflow {
                   config.flowControlBytes(),
                   spillArea,
                   environment.mainLoop()),
+              tables,
               metrics,
               incarnation);
       pipeline = new Pipeline(context, environment, config);

@@ -6,6 +6,7 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -16,10 +17,13 @@ import dev.spillway.engine.result.ViewFinalizer;
 import dev.spillway.engine.spill.BlockStore;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +73,7 @@ public final class WindowMerger {
   private @Nullable RankedRuns rankedRuns;
 
   private final int maxRowBytes;
+  private final JoinedRows joinedRows;
   private long recordCount;
   private long deadLetterCount;
   private long deadLetterDigest;
@@ -83,6 +88,7 @@ public final class WindowMerger {
 
   WindowMerger(int outputId, Optional<ViewDefinition> view, int maxRowBytes) {
     this.maxRowBytes = maxRowBytes;
+    joinedRows = new JoinedRows(maxRowBytes);
     this.outputId = outputId;
     this.view = view.orElse(null);
     state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
@@ -128,6 +134,38 @@ public final class WindowMerger {
     } else if (runs != null) {
       runs.limitFanIn(store);
     }
+  }
+
+  /**
+   * Returns the keys of {@code lookup} whose rows the end of the merge needs in {@link
+   * #getJoinedRows}. That must have those of the earlier lookups. All input must have been added,
+   * and be wholly in memory or wholly spilled.
+   */
+  public Set<String> listLookupKeys(Lookup lookup, long windowStart, long windowEnd) {
+    Set<String> keys = new LinkedHashSet<>();
+    var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+    readRanges(_ -> {})
+        .forEachRemaining(
+            range ->
+                createFinalizer
+                    .apply(range.table())
+                    .listLookupKeys(lookup, range.groups(), key -> joinedRows.addKey(keys, key)));
+    return joinedRows.isOverLimit() ? Set.of() : keys;
+  }
+
+  public JoinedRows getJoinedRows() {
+    return joinedRows;
+  }
+
+  /** Returns all groups. Spilled ones are in key order, and {@code sort} may order the others. */
+  private Iterator<SortedRuns.Range> readRanges(Consumer<SortedRuns.Range> sort) {
+    if (runs != null) {
+      return getRuns().readRanges();
+    }
+    GroupTable table = (GroupTable) state;
+    SortedRuns.Range range = new SortedRuns.Range(table, table.listGroups());
+    sort.accept(range);
+    return List.of(range).iterator();
   }
 
   /** Sorts the spilled groups of a top-k into the order of its result. */
@@ -208,6 +246,7 @@ public final class WindowMerger {
     boolean canRankAllGroups =
         view != null && view.topK().filter(topK -> !topK.isBoundedByLimit()).isPresent();
     return state.getMemoryBytes()
+        + joinedRows.getMemoryBytes()
         + (canRankAllGroups ? RANKING_BYTES_PER_GROUP * state.getKeyCount() : 0);
   }
 
@@ -294,13 +333,8 @@ public final class WindowMerger {
 
   /** Ends the merge of changes of a keyed table, as the content of {@link RowChunk}s. */
   public ResultEncoder finishChanges(boolean keepsDeletions) {
-    GroupTable table = (GroupTable) state;
-    int[] groups = table.listGroups();
-    table.sortGroups(groups);
     Iterator<SortedRuns.Range> ranges =
-        runs == null
-            ? List.of(new SortedRuns.Range(table, groups)).iterator()
-            : getRuns().readRanges();
+        readRanges(range -> range.table().sortGroups(range.groups()));
     return createEncoder(RowChunk.encodeRanges(outputId, ranges, keepsDeletions));
   }
 
@@ -325,7 +359,8 @@ public final class WindowMerger {
   private Function<GroupTable, ViewFinalizer> getFinalizerFactory(
       long windowStart, long windowEnd) {
     ViewDefinition definition = getView();
-    return table -> new ViewFinalizer(definition, table, windowStart, windowEnd, maxRowBytes);
+    return table ->
+        new ViewFinalizer(definition, table, windowStart, windowEnd, maxRowBytes, joinedRows);
   }
 
   private ResultEncoder createEncoder(ResultEncoder.Content content) {

@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
@@ -87,6 +88,15 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
   }
 
   private String printCall(Call call) {
+    if (Lookup.isLookup(call)) {
+      Lookup lookup = Lookup.fromCall(call);
+      return lookup.tableName() + "[" + printAll(lookup.keys()) + "]";
+    }
+    if (call.function() == ScalarFunction.ITEM && Lookup.isLookup(call.arguments().getFirst())) {
+      return print(call.arguments().getFirst())
+          + "."
+          + ((Literal) call.arguments().getLast()).value();
+    }
     if (call.function() == ScalarFunction.ITEM
         && call.arguments().getFirst() instanceof AggregateReference percentiles) {
       return print(percentiles) + "[" + print(call.arguments().getLast()) + "]";

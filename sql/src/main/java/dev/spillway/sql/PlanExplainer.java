@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.RowView;
@@ -120,11 +121,23 @@ final class PlanExplainer {
         isSingle ? "to one key group" : "by hash of [" + printer.printAll(view.groupKeys()) + "]");
     addLocation(isSingle ? "the key group's owner" : "each key group's owner");
     addOperator("FinalAggregate", "once the contributions cover the window");
+    List<Lookup> selecting = Lookup.collect(view.listSelectionExpressions());
+    selecting.forEach(this::addLookup);
     addFilter(view.having());
     view.topK().ifPresent(this::addTopK);
+    view.listLookups().stream()
+        .filter(lookup -> !selecting.contains(lookup))
+        .forEach(this::addLookup);
     addOperator(
         "Project",
         printer.printAll(view.outputs().stream().map(NamedExpression::expression).toList()));
+  }
+
+  private void addLookup(Lookup lookup) {
+    addOperator(
+        "LookupJoin",
+        "%s by [%s], as of window_time"
+            .formatted(lookup.tableName(), printer.printAll(lookup.keys())));
   }
 
   private void addTopK(TopK topK) {

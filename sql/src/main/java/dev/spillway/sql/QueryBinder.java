@@ -153,14 +153,7 @@ final class QueryBinder {
       case EXPLICIT_TABLE, TABLE_REF -> bindRelation(((SqlCall) node).operand(0));
       case COLLECTION_TABLE -> bindWindowFunction(((SqlCall) node).operand(0));
       case SELECT -> bindSelect((SqlSelect) node);
-      case JOIN -> {
-        SqlJoin join = (SqlJoin) node;
-        UnnestBinder.checkSupported(join);
-        Relation input = bindRelation(join.getLeft());
-        yield new Relation(
-            input.view(),
-            UnnestBinder.bind(join, input.view(), input.scope(), createBinder(input)));
-      }
+      case JOIN -> bindJoin((SqlJoin) node);
       case AS -> {
         List<SqlNode> operands = ((SqlCall) node).getOperandList();
         yield rename(
@@ -181,6 +174,24 @@ final class QueryBinder {
       }
       default -> throw createUnsupportedError(node);
     };
+  }
+
+  private Relation bindJoin(SqlJoin join) {
+    boolean isLookup = LookupJoinBinder.findSnapshot(join.getRight()).isPresent();
+    if (!isLookup) {
+      UnnestBinder.checkSupported(join);
+    }
+    Relation input = bindRelation(join.getLeft());
+    Scope scope =
+        isLookup
+            ? new LookupJoinBinder(
+                    join,
+                    catalog,
+                    input.scope(),
+                    joined -> new ExpressionBinder(catalog, userFunctions, joined))
+                .bind(input.view())
+            : UnnestBinder.bind(join, input.view(), input.scope(), createBinder(input));
+    return new Relation(input.view(), scope);
   }
 
   private static SqlException createUnsupportedError(SqlNode node) {
@@ -225,8 +236,8 @@ final class QueryBinder {
     if (table.isKeyed()) {
       throw new SqlException(
           identifier,
-          "table %s has a PRIMARY KEY, so it holds rows and no events; to count its records, send them to a table without one"
-              .formatted(name));
+          "table %s has a PRIMARY KEY, so it holds rows and no events; read it with %s"
+              .formatted(name, LookupJoinBinder.SYNTAX));
     }
     return new Relation(
         new ViewBuilder(table), Scope.of(name, table.columns(), table.computedColumns()));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param alias the qualifier of the fields; empty for an unnamed subquery
  * @param fields each field's defining expression, which references inline
  * @param columns the table's flattened columns, for the members of ROW fields
- * @param joined the scope of an UNNEST, or null
+ * @param joined the scope of the next UNNEST or joined table, or null
  */
 record Scope(
     String alias, List<NamedExpression> fields, List<Column> columns, @Nullable Scope joined) {
@@ -35,14 +35,20 @@ record Scope(
   }
 
   Scope join(String joinedAlias, List<NamedExpression> joinedFields) {
-    return new Scope(alias, fields, columns, withFields(joinedAlias, joinedFields));
+    return new Scope(
+        alias,
+        fields,
+        columns,
+        joined == null
+            ? withFields(joinedAlias, joinedFields)
+            : joined.join(joinedAlias, joinedFields));
   }
 
   /** Returns the fields of both sides of a join. */
   List<NamedExpression> listFields() {
     return joined == null
         ? fields
-        : Stream.concat(fields.stream(), joined.fields.stream()).toList();
+        : Stream.concat(fields.stream(), joined.listFields().stream()).toList();
   }
 
   boolean hasField(String name) {

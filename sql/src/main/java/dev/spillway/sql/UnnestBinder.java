@@ -27,7 +27,8 @@ final class UnnestBinder {
     if (removeAlias(join.getRight()).getKind() != SqlKind.UNNEST) {
       throw new SqlException(
           join,
-          "JOIN is not supported in a view, except with UNNEST; add the columns to the event");
+          "JOIN is not supported in a view, except with UNNEST, and with a keyed table as "
+              + LookupJoinBinder.SYNTAX);
     }
     boolean isUnconditional =
         join.getCondition() == null

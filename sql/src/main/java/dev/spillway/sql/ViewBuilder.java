@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
@@ -9,6 +10,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -130,7 +132,7 @@ final class ViewBuilder {
                     conditions.subList(recordConditions.size(), conditions.size()))),
             aggregation.getKeys().stream().map(this::toRecordExpression).toList(),
             aggregates,
-            Expressions.conjoin(groupFilters),
+            conjoinGroupFilters(),
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
             outputs);
     SizeLimit.checkDefinition(source, Expressions.listRoots(view));
@@ -138,6 +140,14 @@ final class ViewBuilder {
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
     return view;
+  }
+
+  /** The terms without a join come first, so that only the groups that pass them are looked up. */
+  private Expression conjoinGroupFilters() {
+    return Expressions.conjoin(
+        Expressions.getConjuncts(Expressions.conjoin(groupFilters)).stream()
+            .sorted(Comparator.comparing(Lookup::occursIn))
+            .toList());
   }
 
   /** Leading {@code conditions} that read no element run before the collection is read. */

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.util.Litmus;
 import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 
@@ -109,7 +110,9 @@ record ViewCompiler(UserFunctions userFunctions) {
     Catalog context =
         new Catalog(
             catalog.nextId(),
-            List.of(table),
+            Stream.concat(
+                    Stream.of(table), catalog.tables().stream().filter(TableDefinition::isKeyed))
+                .toList(),
             catalog.views(),
             catalog.functions(),
             catalog.queries());

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random queries over random records and task splits with DuckDB. {@code -Dsql.firstSeed}
@@ -110,6 +111,81 @@ class DuckDbComparisonTest {
         new LocalPipeline(plan, LocalPipeline.encode(events.getRecords()), random.nextLong());
     assertSameRows(pipeline.finishView(0), "SELECT * FROM totals", seed, script.spillway());
     assertSameRows(pipeline.finishView(1), "SELECT * FROM reader", seed, script.spillway());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT r.k, n, title, rate FROM $groups r LEFT JOIN products $asOf p ON r.k = p.id",
+        "SELECT r.k, n * rate AS fee, UPPER(title) AS loud FROM $groups r JOIN products $asOf p ON p.id = r.k WHERE n > 1",
+        "SELECT r.k, p.id, title FROM $groups r LEFT JOIN products $asOf p ON r.k = p.id AND rate > 0.3 AND n > 1",
+        "SELECT r.k, n FROM $groups r LEFT JOIN products $asOf p ON r.k = p.id WHERE p.id IS NULL OR n > 3",
+        "SELECT r.k, title FROM $groups r LEFT JOIN products $asOf p ON p.id = r.k * 0.5",
+        "SELECT r.k, title FROM $groups r JOIN products $asOf p ON p.id = r.n",
+        "SELECT r.k, p.title, q.title AS parent FROM $groups r LEFT JOIN products $asOf p ON r.k = p.id LEFT JOIN products $asOf q ON q.id = p.parent_id",
+        "SELECT r.k, units FROM $groups r JOIN products $asOf p ON r.k = p.id LEFT JOIN stock $asOf s ON s.id = r.k AND s.title = p.title",
+        "SELECT r.k, title FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY $bounds ORDER BY n DESC, k) AS position_ FROM $groups g) r JOIN products $asOf p ON r.k = p.id WHERE position_ <= 5",
+        "SELECT r.k, title FROM $groups r JOIN products $asOf p ON r.k = p.id QUALIFY RANK() OVER (PARTITION BY $bounds ORDER BY n * rate DESC) <= 3",
+      })
+  void lookupJoinsMatchDuckDb(String query) throws SQLException, IOException {
+    String products = "(id BIGINT PRIMARY KEY, title STRING, rate DECIMAL(4, 3), parent_id INT)";
+    String stock = "(title STRING, id INT, units INT, PRIMARY KEY (title, id))";
+    String sql =
+        query
+            .replace(
+                "$groups",
+                "(SELECT window_start, window_end, window_time, k, COUNT(*) AS n FROM $windows $group, window_time, k)")
+            .replace("$asOf", "FOR SYSTEM_TIME AS OF r.window_time AS")
+            .replace("$bounds", "window_start, window_end");
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            "CREATE TABLE products %s; CREATE TABLE stock %s; CREATE VIEW v AS %s"
+                .formatted(products, stock, sql));
+    for (long seed = 0; seed < 4; seed++) {
+      Random random = new Random(seed);
+      execute(
+          "CREATE OR REPLACE TABLE products %s; CREATE OR REPLACE TABLE stock %s; CREATE OR REPLACE TABLE clicks (k INT)"
+              .formatted(products, stock));
+      LocalTable productRows = new LocalTable(products);
+      LocalTable stockRows = new LocalTable(stock);
+      List<String> events = new ArrayList<>();
+      for (int index = 0; index < 20; index++) {
+        Object[] values = {
+          random.nextInt(-2, 16),
+          "'t" + random.nextInt(2) + "'",
+          index % 7 == 0 ? null : "0." + random.nextInt(10),
+          random.nextInt(16)
+        };
+        productRows.write("{'id':%s,'title':%s,'rate':%s,'parent_id':%s}".formatted(values));
+        stockRows.write("{'title':%s,'id':%s,'units':%s}".formatted(values[1], values[3], index));
+        execute("INSERT OR REPLACE INTO products VALUES (%s, %s, %s, %s)".formatted(values));
+        execute(
+            "INSERT OR REPLACE INTO stock VALUES (%s, %s, %s)"
+                .formatted(values[1], values[3], index));
+        for (int count = 0; count < 2; count++) {
+          String key = index == 0 ? "null" : Integer.toString(random.nextInt(-2, 16));
+          events.add("{\"k\":" + key + "}");
+          execute("INSERT INTO clicks VALUES (" + key + ")");
+        }
+      }
+      LocalPipeline pipeline =
+          new LocalPipeline(
+                  catalog.getTablePlan(catalog.tables().getFirst()),
+                  LocalPipeline.encode(events),
+                  seed)
+              .addTable("products", productRows)
+              .addTable("stock", stockRows);
+
+      assertSameRows(
+          pipeline.finishView(0),
+          query
+              .replace("$groups", "(SELECT k, COUNT(*) AS n FROM clicks GROUP BY k)")
+              .replace("$asOf", "AS")
+              .replace("PARTITION BY $bounds", ""),
+          seed,
+          sql);
+    }
   }
 
   private static void assertSameRows(

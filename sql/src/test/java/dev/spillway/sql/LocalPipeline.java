@@ -17,9 +17,11 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.stage.StageGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -29,6 +31,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -64,6 +67,7 @@ final class LocalPipeline {
   private final TablePlan plan;
   private final Random random;
   private final List<Combiner> nodes = new ArrayList<>();
+  private final Map<String, LocalTable> tablesByName = new HashMap<>();
 
   /** An element of {@code values} is null for a record without a value. */
   LocalPipeline(TablePlan sourcePlan, List<byte[]> values, long seed) {
@@ -98,11 +102,33 @@ final class LocalPipeline {
     return new LocalPipeline(Fixtures.planViews(query), encode(records), seed).finishView(0);
   }
 
+  LocalPipeline addTable(String name, LocalTable table) {
+    tablesByName.put(name, table);
+    return this;
+  }
+
+  /** Loads the joined rows of the stage at {@code stageIndex} into each of {@code mergers}. */
+  private List<WindowMerger> joinRows(
+      ViewDefinition view, int stageIndex, List<WindowMerger> mergers) {
+    for (WindowMerger merger : mergers) {
+      for (Lookup lookup : StageGraph.forWindow(view).stages().get(stageIndex).listLookups()) {
+        LocalTable table = Objects.requireNonNull(tablesByName.get(lookup.tableName()));
+        for (String key :
+            merger.listLookupKeys(lookup, WINDOW_START, WINDOW_START + view.windowMillis())) {
+          table
+              .findStoredRow(key)
+              .ifPresent(row -> merger.getJoinedRows().addRow(lookup.tableId(), key, row));
+        }
+      }
+    }
+    return mergers;
+  }
+
   Result finishView(int viewIndex) {
     ViewDefinition view = plan.views().get(viewIndex);
     long windowEnd = WINDOW_START + view.windowMillis();
     int keyGroupCount = view.getDistribution() == Distribution.SINGLE ? 1 : 1 + random.nextInt(8);
-    List<WindowMerger> mergers = merge(view.id(), keyGroupCount);
+    List<WindowMerger> mergers = joinRows(view, 0, merge(view.id(), keyGroupCount));
     if (!view.getDistribution().isRanked()) {
       return finish(mergers, windowEnd);
     }
@@ -120,7 +146,7 @@ final class LocalPipeline {
       candidates.forEach(byResultGroup -> ranker.addCandidates(byResultGroup.get(rankers.size())));
       rankers.add(ranker);
     }
-    return finish(rankers, windowEnd);
+    return finish(joinRows(view, 1, rankers), windowEnd);
   }
 
   /**

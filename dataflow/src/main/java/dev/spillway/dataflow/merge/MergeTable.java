@@ -62,6 +62,7 @@ final class MergeTable {
   private final ComputeQueue.Sequence work;
   private final List<Scheduler> helperThreads;
   private final MergeSpill spill;
+  private final MergeJoins joins;
   private final MemoryPool.Account account;
 
   /** The memory of the blocks and pane chunks that are requested and not merged yet. */
@@ -105,6 +106,7 @@ final class MergeTable {
     helperThreads = context.threads().listHelperThreads(thread);
     spill = new MergeSpill(context, interval.getWindow().tableId(), thread, work, () -> merger);
     account = spill.getAccount();
+    joins = new MergeJoins(context, stage, work, this::getOrCreateMerger);
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */
@@ -167,6 +169,7 @@ final class MergeTable {
   /** Frees the memory. The temporary files are deleted after the submitted work. */
   void close() {
     cancelReads();
+    joins.cancel();
     spill.close();
   }
 
@@ -286,8 +289,28 @@ final class MergeTable {
                 }));
   }
 
-  /** An ordinary merge ends inside the call, without a further step on its thread. */
+  /** A join reads the keys of complete groups, and sorting the runs can need the joined rows. */
   private void prepareEnd(Predicate<WindowMerger> sortRuns, Runnable onReady) {
+    if (joins.isFinished()) {
+      sealTable(sortRuns, onReady);
+      return;
+    }
+    Runnable onJoined =
+        () -> {
+          work.execute(() -> account.setMemoryBytes(getOrCreateMerger().getMemoryBytes()));
+          sealTable(sortRuns, onReady);
+        };
+    sealTable(
+        _ -> true,
+        () -> {
+          // The wait for a table's version must not hold up the ends of other merges.
+          spill.releaseReservation();
+          joins.loadRows(windowStartMillis, onJoined);
+        });
+  }
+
+  /** An ordinary merge ends inside the call, without a further step on its thread. */
+  private void sealTable(Predicate<WindowMerger> sortRuns, Runnable onReady) {
     if (!mayHaveLargeGroup && account.tryPinUnspilled()) {
       onReady.run();
     } else {

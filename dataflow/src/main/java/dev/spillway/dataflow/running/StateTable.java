@@ -68,7 +68,8 @@ final class StateTable {
                         tableId, fileThread, () -> !isClosed && !context.computeQueue().isClosed()),
             blockBytes,
             (long) BLOCKS_PER_FILE * blockBytes);
-    state = new RunningState(view, keyGroups, group, step.windowStartMillis());
+    state =
+        new RunningState(view.withoutJoinedSelection(), keyGroups, group, step.windowStartMillis());
     state.setHelperThreads(context.threads().listHelperThreads(fileThread));
     store = files.getStore();
     counts = new WindowCounts(view.window());
@@ -152,7 +153,7 @@ final class StateTable {
     if (!view.equals(step.view())) {
       view = step.view();
       // The columns that the aggregate reads may have moved, which does not concern the state.
-      state.replaceView(view.withAggregateOf(firstView));
+      state.replaceView(view.withAggregateOf(firstView).withoutJoinedSelection());
     }
     state.advanceTo(Math.max(timeMillis, state.getEndMillis()));
     counts.expireSteps(step.windowStartMillis());

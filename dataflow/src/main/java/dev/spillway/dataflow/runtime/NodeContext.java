@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.runtime;
 
 import dev.spillway.dataflow.memory.NodeMemory;
+import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics;
 import dev.spillway.log.state.Membership;
@@ -17,6 +18,7 @@ public record NodeContext(
     ComputeThreads threads,
     ComputeQueue computeQueue,
     NodeMemory memory,
+    TableReader tables,
     DataflowMetrics metrics,
     int incarnation) {
 

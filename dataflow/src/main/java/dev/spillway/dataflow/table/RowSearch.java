@@ -4,6 +4,7 @@ import dev.spillway.engine.RowChunk;
 import dev.spillway.log.state.StateSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * Finds keys in one version of a keyed table. Each key is searched in the latest segment first, by
@@ -22,6 +24,11 @@ import java.util.function.BiConsumer;
 final class RowSearch {
   /** The chunks that one round loads, about 8 MiB. */
   private static final int MAX_ROUND_CHUNK_COUNT = 16;
+
+  /** The first round also loads this many new, small chunks, which would each take a round. */
+  private static final int MAX_PREFETCHED_CHUNK_COUNT = 48;
+
+  private static final int MAX_PREFETCHED_CHUNK_BYTES = 128 << 10;
 
   private final RowCache cache;
   private final List<StateSegment> segments;
@@ -57,14 +64,28 @@ final class RowSearch {
 
   /** Returns the chunks to pass to {@link #resume}, or none if all keys are decided. */
   List<Long> start(Collection<String> keys) {
+    BitSet keyGroups = new BitSet();
     for (String key : keys) {
       Cursor cursor = new Cursor(key);
       cursor.segmentIndex = segments.size();
       cursor.keyGroup =
           segments.isEmpty() ? 0 : cursor.key.getKeyGroup(segments.getFirst().keyGroups());
+      keyGroups.set(cursor.keyGroup);
       advance(cursor);
     }
-    return listNextChunkIds();
+    if (waitingCursors.isEmpty()) {
+      return List.of();
+    }
+    Stream<Long> prefetchedIds =
+        segments.reversed().stream()
+            .flatMap(segment -> keyGroups.stream().mapToObj(segment.chunksByGroup()::get))
+            .filter(
+                chunks ->
+                    chunks.size() == 1 && chunks.getFirst().length() <= MAX_PREFETCHED_CHUNK_BYTES)
+            .map(chunks -> chunks.getFirst().chunkId())
+            .filter(chunkId -> cache.findRange(chunkId) == null)
+            .limit(MAX_PREFETCHED_CHUNK_COUNT);
+    return Stream.concat(listNextChunkIds().stream(), prefetchedIds).distinct().toList();
   }
 
   /** As {@link #start}, with the contents of the chunks that the previous call has returned. */
@@ -73,7 +94,8 @@ final class RowSearch {
     contents.forEach(
         (chunkId, content) -> roundChunks.put(chunkId, cache.addChunk(chunkId, content)));
     for (long chunkId : contents.keySet()) {
-      Objects.requireNonNull(waitingCursors.remove(chunkId)).forEach(this::advance);
+      Objects.requireNonNullElse(waitingCursors.remove(chunkId), List.<Cursor>of())
+          .forEach(this::advance);
     }
     roundChunks = Map.of();
     return listNextChunkIds();

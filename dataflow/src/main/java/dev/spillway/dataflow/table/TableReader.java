@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Reads rows of keyed tables on any node. It needs only the sequencer's state and the committed
  * chunks, so no node owns a row, and nothing moves when the members change. Main loop only.
  *
- * <p>A lookup waits until its {@link TableLog} has the version, and then alternates between
- * searching the chunks that it has and loading those that it lacks. If a compaction has deleted
- * one, it starts again with the new segments, which hold the same rows.
+ * <p>A read waits until its {@link TableLog} has the version, and then alternates between searching
+ * the chunks that it has and loading those that it lacks. If a compaction has deleted one, it
+ * starts again with the new segments, which hold the same rows.
  */
 public final class TableReader implements LogListener {
   private static final long CLEANING_INTERVAL_MILLIS = 1_000;
@@ -40,11 +40,13 @@ public final class TableReader implements LogListener {
   private final Scheduler mainLoop;
   private final RowCache cache;
 
-  /** The lookups whose version is not complete yet. */
-  private final Set<Lookup> waitingLookups = new LinkedHashSet<>();
+  private final Set<Read> activeReads = new LinkedHashSet<>();
 
-  /** The lookups that wait for each chunk that is being read. */
-  private final Map<Long, Set<Lookup>> lookupsByChunkId = new HashMap<>();
+  /** The reads whose version is not complete yet. */
+  private final Set<Read> waitingReads = new LinkedHashSet<>();
+
+  /** The reads that wait for each chunk that is being read. */
+  private final Map<Long, Set<Read>> readsByChunkId = new HashMap<>();
 
   private long nextCleaningMillis;
 
@@ -58,7 +60,7 @@ public final class TableReader implements LogListener {
   public record Query(int tableId, long minMillis, long endMillis, Collection<String> keys) {}
 
   /** One query in progress. */
-  public final class Lookup {
+  public final class Read {
     private final Query query;
     private final Executor work;
     private final BiConsumer<String, Optional<String>> rows;
@@ -68,7 +70,7 @@ public final class TableReader implements LogListener {
     private @Nullable RowSearch search;
     private boolean isCancelled;
 
-    private Lookup(
+    private Read(
         Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
       this.query = query;
       this.work = work;
@@ -79,13 +81,14 @@ public final class TableReader implements LogListener {
     /** Stops it. A round that is running may still pass on rows. Idempotent. */
     public void cancel() {
       isCancelled = true;
+      activeReads.remove(this);
       stopWaiting();
     }
 
     private void stopWaiting() {
-      waitingLookups.remove(this);
+      waitingReads.remove(this);
       missingChunkIds.forEach(
-          id -> Optional.ofNullable(lookupsByChunkId.get(id)).ifPresent(all -> all.remove(this)));
+          id -> Optional.ofNullable(readsByChunkId.get(id)).ifPresent(all -> all.remove(this)));
       missingChunkIds.clear();
       contents.clear();
     }
@@ -94,7 +97,7 @@ public final class TableReader implements LogListener {
     private void startSearch() {
       Optional<TableLog> table = log.getState().getWindows().findTableLog(query.tableId);
       if (table.filter(found -> found.getAppliedMillis() < query.minMillis).isPresent()) {
-        waitingLookups.add(this);
+        waitingReads.add(this);
         return;
       }
       stopWaiting();
@@ -120,6 +123,7 @@ public final class TableReader implements LogListener {
         return;
       }
       if (chunkIds.isEmpty()) {
+        activeReads.remove(this);
         onEnd.run();
       }
       missingChunkIds.addAll(chunkIds);
@@ -170,8 +174,8 @@ public final class TableReader implements LogListener {
             .map(TableLog::getInputEndMillis)
             .orElse(0L);
     CompletableFuture<Optional<String>> result = new CompletableFuture<>();
-    Lookup lookup =
-        startLookup(
+    Read read =
+        startRead(
             new Query(tableId, minMillis, Long.MAX_VALUE, List.of(key)),
             mainLoop,
             (_, row) -> result.complete(row),
@@ -180,7 +184,7 @@ public final class TableReader implements LogListener {
         mainLoop.schedule(
             TimeUnit.SECONDS.toNanos(READ_TIMEOUT_SECONDS),
             () -> {
-              lookup.cancel();
+              read.cancel();
               result.completeExceptionally(
                   new UnavailableException(
                       "the row was not read within %d s, because the table is behind or has unavailable data; see the status"
@@ -195,17 +199,24 @@ public final class TableReader implements LogListener {
    * @param work runs the search and {@code rows}, one task at a time
    * @param onEnd runs on the main loop afterwards
    */
-  public Lookup startLookup(
+  public Read startRead(
       Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
-    Lookup lookup = new Lookup(query, work, rows, onEnd);
-    lookup.startSearch();
-    return lookup;
+    Read read = new Read(query, work, rows, onEnd);
+    activeReads.add(read);
+    read.startSearch();
+    return read;
+  }
+
+  /** The merges that have started reads are discarded. A client's read gets its timeout. */
+  @Override
+  public void onReset() {
+    List.copyOf(activeReads).forEach(Read::cancel);
   }
 
   @Override
   public void onEntryApplied() {
-    if (!waitingLookups.isEmpty()) {
-      List.copyOf(waitingLookups).forEach(Lookup::startSearch);
+    if (!waitingReads.isEmpty()) {
+      List.copyOf(waitingReads).forEach(Read::startSearch);
     }
     long timeMillis = log.getState().getTimeMillis();
     if (timeMillis >= nextCleaningMillis) {
@@ -214,15 +225,15 @@ public final class TableReader implements LogListener {
     }
   }
 
-  private void requestChunk(long chunkId, Lookup lookup) {
-    boolean isRequested = lookupsByChunkId.containsKey(chunkId);
-    lookupsByChunkId.computeIfAbsent(chunkId, _ -> new LinkedHashSet<>()).add(lookup);
+  private void requestChunk(long chunkId, Read read) {
+    boolean isRequested = readsByChunkId.containsKey(chunkId);
+    readsByChunkId.computeIfAbsent(chunkId, _ -> new LinkedHashSet<>()).add(read);
     if (!isRequested) {
       var _ =
           log.readChunk(chunkId)
               .whenCompleteAsync(
                   (content, _) ->
-                      Objects.requireNonNull(lookupsByChunkId.remove(chunkId))
+                      Objects.requireNonNull(readsByChunkId.remove(chunkId))
                           .forEach(waiting -> waiting.addChunk(chunkId, content)),
                   mainLoop);
     }

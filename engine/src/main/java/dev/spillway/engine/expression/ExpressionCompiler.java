@@ -4,6 +4,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
@@ -12,6 +13,7 @@ import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class ExpressionCompiler {
   private final Map<Map.Entry<Integer, Demand>, CachingEvaluator> calls = new HashMap<>();
 
   private long batchNumber = 1;
+  private @Nullable RowLookup joinedRows;
 
   /**
    * Creates a compiler for batches of up to {@code capacity} rows.
@@ -80,6 +83,11 @@ public final class ExpressionCompiler {
     this.epochUnit = epochUnit;
     this.udfs = udfs;
     this.inputs = inputs;
+  }
+
+  /** Sets the rows of the joins that are compiled afterwards. */
+  public void setJoinedRows(RowLookup rows) {
+    joinedRows = rows;
   }
 
   public EvaluationProgress getProgress() {
@@ -128,7 +136,8 @@ public final class ExpressionCompiler {
       return evaluator;
     }
     ValueVector result = createVector(expression.type());
-    RowFunction check = new LengthCheck(bound, inputs, evaluator.getResult(), result);
+    RowFunction check =
+        new LengthCheck(bound, input -> compile(input).getResult(), evaluator.getResult(), result);
     return new CallEvaluator(new Evaluator[] {evaluator}, result, check, true);
   }
 
@@ -230,6 +239,9 @@ public final class ExpressionCompiler {
       case GREATEST -> Comparisons.bindExtreme(1, arguments, result);
       case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
       case TUPLE -> new TupleFunction(arguments, result);
+      case LOOKUP ->
+          new LookupFunction(
+              Objects.requireNonNull(joinedRows), Lookup.fromCall(call), arguments, result);
       case CAST -> Casts.bindCast(first, result);
       case TRY_CAST -> Casts.bindTryCast(first, result);
       case EXTRACT -> CalendarFunctions.bindExtract(first.getString(0), arguments[1], result);

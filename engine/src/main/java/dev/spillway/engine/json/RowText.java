@@ -19,13 +19,20 @@ public final class RowText {
   private RowText() {}
 
   /** Appends the key that {@code row} of {@code keyVectors} holds, in which no value is absent. */
-  public static void appendKey(ByteArena output, ValueVector[] keyVectors, int row) {
+  static void appendKey(ByteArena output, ValueVector[] keyVectors, int row) {
     for (int index = 0; index < keyVectors.length; index++) {
       if (index > 0) {
         output.appendByte(',');
       }
       JsonOutput.appendValue(output, keyVectors[index], row);
     }
+  }
+
+  /** Returns the text of {@link #appendKey}, after writing it to {@code buffer}. */
+  public static String formatKey(ByteArena buffer, ValueVector[] keyVectors, int row) {
+    buffer.clearAndTrim();
+    appendKey(buffer, keyVectors, row);
+    return buffer.getString(buffer.getSliceFrom(0));
   }
 
   /** Returns the text before the value of each of {@code columns}, for {@link #appendRow}. */

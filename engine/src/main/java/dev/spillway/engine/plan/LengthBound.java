@@ -13,7 +13,7 @@ import java.util.function.DoubleBinaryOperator;
  * The most bytes of a string expression's value: a constant, plus a multiple of the length of each
  * string input. It decides how many rows are evaluated at once, before their values are known.
  *
- * @param factorByInput by column, group key or aggregate reference
+ * @param factorByInput by column, group key or aggregate reference, or by {@link Lookup}
  * @param needsCheck false if the bound holds for any input. Otherwise it is a limit, and a longer
  *     value must fail
  */
@@ -54,7 +54,7 @@ public record LengthBound(
               ? text.getBytes(StandardCharsets.UTF_8).length
               : 0);
     }
-    if (expression instanceof Call call) {
+    if (expression instanceof Call call && !Lookup.isLookup(call)) {
       return forCall(call);
     }
     return expression instanceof Expression.UdfCall

@@ -183,5 +183,10 @@ public enum ScalarFunction {
    * (any scalars...) to STRING: bytes that compare as the arguments do, from the first. They are no
    * text, so it occurs only as the whole argument of an aggregate.
    */
-  TUPLE
+  TUPLE,
+  /**
+   * (BIGINT literal id, STRING literal name, the values of a primary key...) to ELEMENT_ROW: the
+   * row of a keyed table, or NULL. It occurs only in group expressions; see {@link Lookup}.
+   */
+  LOOKUP
 }

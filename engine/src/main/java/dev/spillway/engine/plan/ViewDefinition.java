@@ -200,6 +200,38 @@ public record ViewDefinition(
     return expressions;
   }
 
+  /** Returns the group expressions that decide which groups are candidates for a row. */
+  public List<Expression> listSelectionExpressions() {
+    List<Expression> expressions = new ArrayList<>(List.of(having));
+    topK.ifPresent(ranking -> ranking.sortKeys().forEach(key -> expressions.add(key.expression())));
+    return expressions;
+  }
+
+  /** Returns a copy that selects at least the same candidates, and needs no joined table for it. */
+  public ViewDefinition withoutJoinedSelection() {
+    if (listSelectionExpressions().stream().noneMatch(Lookup::occursIn)) {
+      return this;
+    }
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        tableId,
+        window,
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        Lookup.getLeadingCondition(having),
+        Optional.empty(),
+        List.of());
+  }
+
+  /** Returns its joins with keyed tables. */
+  public List<Lookup> listLookups() {
+    return Lookup.collect(listGroupExpressions());
+  }
+
   /** Returns the index of each column that it reads, in the order of their first use. */
   public Stream<Integer> streamColumnIndexes() {
     return streamColumnIndexes(listRecordExpressions()).distinct();

@@ -3,6 +3,7 @@ package dev.spillway.engine.result;
 import dev.spillway.engine.aggregate.GroupSource;
 import dev.spillway.engine.aggregate.RunningTable;
 import dev.spillway.engine.expression.Evaluator;
+import dev.spillway.engine.expression.RowLookup;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
@@ -12,7 +13,6 @@ import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -84,9 +84,7 @@ public final class GroupClassifier {
   }
 
   private static boolean reads(ViewDefinition view, Predicate<Expression> isLeaf) {
-    List<Expression> roots = new ArrayList<>(List.of(view.having()));
-    view.topK().ifPresent(topK -> topK.sortKeys().forEach(key -> roots.add(key.expression())));
-    return roots.stream().anyMatch(root -> root.containsMatch(isLeaf));
+    return view.listSelectionExpressions().stream().anyMatch(root -> root.containsMatch(isLeaf));
   }
 
   /** Evaluates groups of {@code results} from index {@code start}, and returns their number. */
@@ -149,7 +147,7 @@ public final class GroupClassifier {
     Batch(long maxGroupBytes, RunningTable.Results results) {
       this.maxGroupBytes = maxGroupBytes;
       this.results = results;
-      cursor = new GroupCursor(view, this, windowStart, windowEnd, maxRowBytes);
+      cursor = new GroupCursor(view, this, windowStart, windowEnd, maxRowBytes, RowLookup.EMPTY);
       having = cursor.compiler.compileCondition(view.having());
       encoder = new SortKeyEncoder(sortKeys, cursor);
       failures = new RowFailures(cursor.capacity);

@@ -2,6 +2,7 @@ package dev.spillway.engine.result;
 
 import dev.spillway.engine.aggregate.GroupSource;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.expression.RowLookup;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.Expression;
@@ -45,13 +46,18 @@ final class GroupCursor {
   private int literalBytes = -1;
 
   GroupCursor(
-      ViewDefinition view, GroupSource table, long windowStart, long windowEnd, int maxRowBytes) {
+      ViewDefinition view,
+      GroupSource table,
+      long windowStart,
+      long windowEnd,
+      int maxRowBytes,
+      RowLookup joinedRows) {
     this.maxRowBytes = maxRowBytes;
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
     // An average would not do, because the largest groups can be adjacent.
-    double groupBytes = 1.0 + table.getMaxGroupBytes();
+    double groupBytes = 1.0 + table.getMaxGroupBytes() + joinedRows.getMaxRowBytes();
     double rowBytes =
         groupBytes + LengthBound.sumComputedBytes(view.listGroupExpressions(), groupBytes, true);
     capacity =
@@ -69,6 +75,7 @@ final class GroupCursor {
     compiler =
         new ExpressionCompiler(
             arena, capacity, cacheBytes, EpochUnit.AUTO, NO_UDFS, this::getInput);
+    compiler.setJoinedRows(joinedRows);
   }
 
   /**

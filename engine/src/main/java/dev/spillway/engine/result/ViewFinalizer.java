@@ -3,10 +3,13 @@ package dev.spillway.engine.result;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.expression.Evaluator;
+import dev.spillway.engine.expression.RowLookup;
 import dev.spillway.engine.json.JsonOutput;
+import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.ByteArena;
@@ -18,6 +21,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -36,6 +40,7 @@ public final class ViewFinalizer {
   private final GroupTable table;
   private final long windowStart;
   private final long windowEnd;
+  private final RowLookup joinedRows;
   private final GroupCursor cursor;
   private final Evaluator having;
   private final RowFailures failures;
@@ -72,14 +77,40 @@ public final class ViewFinalizer {
   public record Candidates(ByteBuffer groups, long unlistedOmissionCount) {}
 
   public ViewFinalizer(
-      ViewDefinition view, GroupTable table, long windowStart, long windowEnd, int maxRowBytes) {
+      ViewDefinition view,
+      GroupTable table,
+      long windowStart,
+      long windowEnd,
+      int maxRowBytes,
+      RowLookup joinedRows) {
+    this.joinedRows = joinedRows;
     this.view = view;
     this.table = table;
     this.windowStart = windowStart;
     this.windowEnd = windowEnd;
-    cursor = new GroupCursor(view, table, windowStart, windowEnd, maxRowBytes);
+    cursor = new GroupCursor(view, table, windowStart, windowEnd, maxRowBytes, joinedRows);
     having = cursor.compiler.compileCondition(view.having());
     failures = new RowFailures(cursor.capacity);
+  }
+
+  /** Passes on the key of {@code lookup} for each of {@code groups} that can evaluate it. */
+  public void listLookupKeys(Lookup lookup, int[] groups, Consumer<String> keys) {
+    Evaluator condition =
+        cursor.compiler.compileCondition(Lookup.getLeadingCondition(view.having()));
+    List<Evaluator> values = lookup.keys().stream().map(cursor.compiler::compile).toList();
+    ValueVector[] vectors = values.stream().map(Evaluator::getResult).toArray(ValueVector[]::new);
+    ByteArena buffer = new ByteArena(64);
+    for (int start = 0; start < groups.length; start += cursor.capacity) {
+      cursor.load(groups, start);
+      filterRows(condition, "HAVING");
+      values.forEach(value -> value.evaluate(cursor.rows));
+      for (int index = 0; index < cursor.rows.count; index++) {
+        int row = cursor.rows.rows[index];
+        if (Arrays.stream(vectors).noneMatch(vector -> vector.isAbsent(row))) {
+          keys.accept(RowText.formatKey(buffer, vectors, row));
+        }
+      }
+    }
   }
 
   /** Returns the candidates among {@code offeredGroups}, for each result group. */
@@ -154,7 +185,7 @@ public final class ViewFinalizer {
   /** Returns the rows of {@code groups}, which have passed HAVING. Any thread may call. */
   private RowSource openSliceRows(int[] groups) {
     ViewFinalizer slice =
-        new ViewFinalizer(view, table, windowStart, windowEnd, cursor.maxRowBytes);
+        new ViewFinalizer(view, table, windowStart, windowEnd, cursor.maxRowBytes, joinedRows);
     return slice.createRowSource(new RowEncoder(view, slice.cursor), groups, () -> {}, _ -> true);
   }
 
@@ -322,7 +353,9 @@ public final class ViewFinalizer {
         new TopKSelector(
             view.topK().orElseThrow(),
             cursor,
-            () -> new GroupCursor(view, table, windowStart, windowEnd, cursor.maxRowBytes),
+            () ->
+                new GroupCursor(
+                    view, table, windowStart, windowEnd, cursor.maxRowBytes, joinedRows),
             table.getMemoryBytes());
     for (int start = 0; start < groups.length; start += cursor.capacity) {
       int count = cursor.load(groups, start);

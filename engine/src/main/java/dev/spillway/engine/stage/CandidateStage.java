@@ -3,6 +3,7 @@ package dev.spillway.engine.stage;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -27,6 +28,11 @@ final class CandidateStage extends ViewStage implements Stage.Forwarding {
   @Override
   public boolean isOnCriticalPath() {
     return true;
+  }
+
+  @Override
+  public List<Lookup> listLookups() {
+    return Lookup.collect(view.listSelectionExpressions());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -111,6 +112,11 @@ public sealed interface Stage {
   /** Returns the expressions that the end of a merge evaluates. */
   default List<Expression> listFinalExpressions() {
     return findView().map(ViewDefinition::listGroupExpressions).orElse(List.of());
+  }
+
+  /** Returns the joins whose rows the end of a merge needs, in the order of their dependencies. */
+  default List<Lookup> listLookups() {
+    return Lookup.collect(listFinalExpressions());
   }
 
   default WindowMerger createTable() {

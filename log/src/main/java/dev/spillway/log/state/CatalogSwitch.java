@@ -97,6 +97,28 @@ final class CatalogSwitch {
 
   /** Returns why the change is refused. */
   Optional<String> findRefusalReason() {
+    return findDroppedJoin().or(this::findMissingBoundary);
+  }
+
+  /** The unpublished windows of a replaced view still have the joins of its earlier version. */
+  private Optional<String> findDroppedJoin() {
+    return current.tables().stream()
+        .filter(table -> table.isKeyed() && next.findTable(table.id()).isEmpty())
+        .flatMap(
+            table ->
+                next.views().stream()
+                    .filter(
+                        view ->
+                            Stream.ofNullable(views.get(view.id()))
+                                .anyMatch(output -> output.joinsTable(id -> id == table.id())))
+                    .map(
+                        view ->
+                            "unpublished windows of view %s join table %s; replace the view first, and drop the table once that has taken effect"
+                                .formatted(view.name(), table.name())))
+        .findFirst();
+  }
+
+  private Optional<String> findMissingBoundary() {
     return Stream.concat(Stream.of(jointChanges), separateChanges.stream().map(List::of))
         .filter(changes -> findSwitchMillis(changes).isEmpty())
         .findFirst()

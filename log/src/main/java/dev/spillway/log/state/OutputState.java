@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -324,6 +325,14 @@ final class OutputState {
   /** Returns whether a version reads the table, now or after a switch. */
   boolean readsTable(int tableId) {
     return versions.values().stream().anyMatch(version -> version.tableId == tableId);
+  }
+
+  /** Returns whether a version joins a keyed table whose id is selected. */
+  boolean joinsTable(IntPredicate isSelected) {
+    return versions.values().stream()
+        .flatMap(version -> version.view.stream())
+        .flatMap(view -> view.listLookups().stream())
+        .anyMatch(lookup -> isSelected.test(lookup.tableId()));
   }
 
   /** Returns whether an unpublished window takes the input of a table at {@code timeMillis}. */

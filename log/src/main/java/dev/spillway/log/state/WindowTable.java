@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
@@ -59,6 +60,9 @@ public final class WindowTable {
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
   private List<StateLog> stateLogs = List.of();
+
+  /** Includes each view that has an unfinished version with a join. */
+  private List<OutputState> joiningViews = List.of();
 
   WindowTable(
       ChunkTable chunks,
@@ -430,6 +434,7 @@ public final class WindowTable {
   }
 
   private void indexViews() {
+    joiningViews = views.values().stream().filter(view -> view.joinsTable(_ -> true)).toList();
     views.values().forEach(view -> view.openStateLog(keyGroups.get()));
     stateLogs = views.values().stream().flatMap(view -> view.findStateLog().stream()).toList();
     partitionCounts =
@@ -693,7 +698,10 @@ public final class WindowTable {
   void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
     for (OutputState output : keyedTables.values()) {
       publishWindows(output, nowMillis, listener);
-      output.findTableLog().orElseThrow().update(chunks, nowMillis);
+      output
+          .findTableLog()
+          .orElseThrow()
+          .update(chunks, getMinVersionMillis(output.getId().definitionId(), nowMillis));
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.
     for (OutputState output : isVersion3 ? listOutputs() : views.values()) {
@@ -707,6 +715,18 @@ public final class WindowTable {
     deadLetters
         .values()
         .removeIf(output -> isDropped(output) && output.getPendingWindows().isEmpty());
+  }
+
+  /** Returns the earliest version of a keyed table that a window, also of a new view, can join. */
+  private long getMinVersionMillis(int tableId, long nowMillis) {
+    long endMillis = nowMillis;
+    for (OutputState view : joiningViews) {
+      long nextEndMillis = view.getWindowEnd(view.getNextWindowStart());
+      if (nextEndMillis < endMillis && view.joinsTable(id -> id == tableId)) {
+        endMillis = nextEndMillis;
+      }
+    }
+    return Lookup.getVersionMillis(endMillis);
   }
 
   private boolean isDropped(OutputState tableOutput) {

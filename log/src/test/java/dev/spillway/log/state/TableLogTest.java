@@ -6,14 +6,19 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,16 +103,58 @@ class TableLogTest {
     assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSize(1);
   }
 
+  @Test
+  void unpublishedWindowKeepsItsVersionAndItsTable() {
+    Expression row =
+        new Lookup(TABLE_ID, TABLE.name(), List.of(new Expression.Literal(DataType.BIGINT, 1L)))
+            .toCall(DataType.elementRow(List.of()));
+    ViewDefinition plain = SequencerFixture.createView(7, 1000);
+    ViewDefinition joining =
+        new ViewDefinition(
+            7,
+            plain.name(),
+            "joining",
+            plain.tableId(),
+            1000,
+            Optional.empty(),
+            plain.filter(),
+            List.of(),
+            List.of(),
+            plain.having(),
+            Optional.empty(),
+            List.of(new NamedExpression("row", row)));
+    setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of(joining));
+    IntStream.range(0, 12).forEach(_ -> runWindow());
+    long versionMillis = Lookup.getVersionMillis(sequencer.timeMillis + 1000);
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    List<StateSegment> version = getLog().listSegments(versionMillis);
+    IntStream.range(0, 60).forEach(_ -> runWindow());
+
+    assertThat(getLog().listSegments(versionMillis)).isNotEmpty().isEqualTo(version);
+    assertThat(
+            sequencer.state.findCatalogRefusalReason(
+                new Catalog(99, List.of(SequencerFixture.TABLE), List.of(plain), List.of())))
+        .get()
+        .asString()
+        .contains("view7 join table prices");
+    setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of());
+    runWindow();
+    assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSizeLessThan(16);
+  }
+
+  private void setCatalog(List<TableDefinition> tables, List<ViewDefinition> views) {
+    sequencer.applyAsLeader(
+        new Command.UpdateCatalog(
+            sequencer.state.getCatalogVersion(), new Catalog(99, tables, views, List.of())));
+  }
+
   private void skip(List<Long> chunkIds) {
     sequencer.applyAsLeader(new Command.MarkUnavailable(chunkIds));
     sequencer.applyAsLeader(new Command.SkipWindows(TABLE_ID));
   }
 
   private void setTables(TableDefinition... tables) {
-    sequencer.applyAsLeader(
-        new Command.UpdateCatalog(
-            sequencer.state.getCatalogVersion(),
-            new Catalog(99, List.of(tables), List.of(), List.of())));
+    setCatalog(List.of(tables), List.of());
   }
 
   private TableLog getLog() {
@@ -130,6 +177,7 @@ class TableLogTest {
     for (PendingInterval interval :
         Stream.concat(
                 windows.listIncompleteIntervals().stream(), windows.listCompactions().stream())
+            .filter(other -> other.getWindow().tableId() == TABLE_ID)
             .toList()) {
       int rowCount = interval instanceof DeadLetterWindow ? 0 : 1;
       for (int group = 0; group < Math.max(1, interval.getRowGroupCount()); group++) {

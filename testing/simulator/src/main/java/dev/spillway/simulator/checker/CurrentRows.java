@@ -26,6 +26,7 @@ final class CurrentRows implements Checker {
   private final Map<Integer, NavigableMap<Long, Long>> changesByProduct = new HashMap<>();
 
   private final Map<Integer, Start> startsByReadId = new HashMap<>();
+  private final Map<Long, Long> arrivalMillisByOffset = new HashMap<>(Map.of(-1L, 0L));
   private final List<Read> reads = new ArrayList<>();
   private long maxAcknowledgedOffset = -1;
 
@@ -44,9 +45,25 @@ final class CurrentRows implements Checker {
       long offset = answer.baseOffset();
       for (Batch.Event change : batch.events()) {
         maxAcknowledgedOffset = Math.max(maxAcknowledgedOffset, offset);
+        arrivalMillisByOffset.put(offset, answer.arrivalMillis());
         getChanges(change.product()).put(offset++, change.amount());
       }
     }
+  }
+
+  /**
+   * Returns the amount of {@code product} that a join of the window ending at {@code endMillis}
+   * sees.
+   */
+  Optional<Long> findJoinedAmount(int product, long endMillis) {
+    long limitMillis = (endMillis - 1) / 1000 * 1000 - 1000;
+    return getChanges(product).reversed().entrySet().stream()
+        .filter(
+            change ->
+                Objects.requireNonNull(arrivalMillisByOffset.get(change.getKey())) < limitMillis)
+        .findFirst()
+        .map(Map.Entry::getValue)
+        .filter(amount -> amount != Batch.Event.DELETED);
   }
 
   private NavigableMap<Long, Long> getChanges(int product) {

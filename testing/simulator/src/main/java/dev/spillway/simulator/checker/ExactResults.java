@@ -11,8 +11,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -31,13 +33,15 @@ final class ExactResults implements Checker {
 
   private final Set<Integer> acknowledgedIds = new HashSet<>();
   private final Schema schema;
+  private final CurrentRows prices;
   private final TreeMap<Long, List<CommittedBatch>> batchesByArrival = new TreeMap<>();
   private final Map<PublishedWindows, Map<Integer, List<String>>> rowsByWindow =
       new LinkedHashMap<>();
 
   private record CommittedBatch(Batch batch, long baseOffset) {}
 
-  ExactResults(Schema schema) {
+  ExactResults(Schema schema, CurrentRows prices) {
+    this.prices = prices;
     this.schema = schema;
   }
 
@@ -80,7 +84,7 @@ final class ExactResults implements Checker {
                         !Schema.hasFunction(window.outputName())
                             || !failures.contains(Map.entry(window.outputName(), event.amount())))
                 .toList();
-        List<String> expectedRows = Schema.computeExpectedRows(window.outputName(), counted);
+        List<String> expectedRows = computeExpectedRows(window, counted);
         checkEqual(window, "row count", window.getRowCount(), (long) expectedRows.size());
         if (entry.getValue().size() < window.parts().size()
             && (isDropped(window) || isAfterInput(window))) {
@@ -103,6 +107,33 @@ final class ExactResults implements Checker {
           deadLetterCount,
           expectedCount);
     }
+  }
+
+  private List<String> computeExpectedRows(PublishedWindows window, List<Event> events) {
+    String name = window.outputName();
+    IntFunction<Optional<Long>> findPrice =
+        product -> prices.findJoinedAmount(product, window.getEndMillis());
+    List<String> rows =
+        Schema.computeExpectedRows(
+            name,
+            name.startsWith(Schema.LISTED_PREFIX)
+                ? events.stream()
+                    .filter(event -> findPrice.apply(event.product()).isPresent())
+                    .toList()
+                : events);
+    if (!name.startsWith(Schema.PRICED_PREFIX)) {
+      return rows;
+    }
+    // Each row starts with its product.
+    return rows.stream()
+        .map(
+            row ->
+                row.replace(
+                    "}",
+                    ",\"price\":"
+                        + findPrice.apply(Integer.parseInt(row.split("[:,]", -1)[1])).orElse(null)
+                        + "}"))
+        .toList();
   }
 
   /** Returns the view and the event's amount of each dead letter that names a view. */

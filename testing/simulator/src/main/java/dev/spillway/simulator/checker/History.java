@@ -20,14 +20,15 @@ public final class History {
   private LongPredicate isChunkOnline = _ -> true;
 
   public History(Schema schema, int nodeCount, LongSupplier millisClock) {
+    CurrentRows rows = new CurrentRows(schema);
     checkers.addAll(
         List.of(
             new DurableAcknowledgement(nodeCount),
             new SingleCommit(schema),
-            new ExactResults(schema),
+            new ExactResults(schema, rows),
             new OrderedWindows(schema),
             new WholeWindows(),
-            new CurrentRows(schema),
+            rows,
             new RetainedInput(schema),
             new HonestRefusal(),
             new NoStaleState(),

@@ -105,6 +105,42 @@ public final class Schema {
   private static final String CREATE_KEYED_TABLE =
       "CREATE TABLE prices (product BIGINT, amount BIGINT, PRIMARY KEY (product) NOT ENFORCED);";
 
+  /**
+   * A view whose name starts with this has the column price, from a LEFT JOIN after any ranking.
+   */
+  public static final String PRICED_PREFIX = "priced_";
+
+  /** A view whose name starts with this has only products with a price, also in its ranking. */
+  public static final String LISTED_PREFIX = "listed_";
+
+  private static final String CREATE_JOINS =
+      """
+      CREATE VIEW priced_top_products AS
+      SELECT r.product, event_count, total, p.amount AS price FROM (
+        SELECT window_time, product, COUNT(*) AS event_count, SUM(amount) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.4' SECOND))
+        GROUP BY window_start, window_end, window_time, product
+        QUALIFY ROW_NUMBER() OVER (
+          PARTITION BY window_start, window_end ORDER BY SUM(amount) DESC) <= 3) AS r
+      LEFT JOIN prices FOR SYSTEM_TIME AS OF r.window_time AS p ON r.product = p.product;
+
+      CREATE VIEW priced_by_product AS
+      SELECT r.product, event_count, total, p.amount AS price FROM (
+        SELECT window_time, product, COUNT(*) AS event_count, SUM(amount) AS total
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end, window_time, product) AS r
+      LEFT JOIN prices FOR SYSTEM_TIME AS OF r.window_time AS p ON r.product = p.product;
+
+      CREATE VIEW listed_top_products AS
+      SELECT r.product, event_count, total FROM (
+        SELECT window_start, window_end, window_time, product,
+          COUNT(*) AS event_count, SUM(amount) AS total
+        FROM TABLE(HOP(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND))
+        GROUP BY window_start, window_end, window_time, product) AS r
+      JOIN prices FOR SYSTEM_TIME AS OF r.window_time AS p ON r.product = p.product
+      QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY total DESC) <= 3;
+      """;
+
   private static final String CREATE_FUNCTION =
       "CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';";
 
@@ -171,9 +207,12 @@ public final class Schema {
   /** {@link #BASIC} and the {@link ValueViews}. */
   public static final Schema VALUE_AGGREGATES = new Schema(SCRIPT + ValueViews.SCRIPT);
 
-  /** {@link #BASIC} and the keyed table {@code prices}, which gets another column. */
+  /**
+   * {@link #BASIC} and the keyed table {@code prices}, which views join and which gets another
+   * column.
+   */
   public static final Schema KEYED_TABLE =
-      new Schema(SCRIPT + CREATE_KEYED_TABLE, "ALTER TABLE prices ADD note STRING;");
+      new Schema(SCRIPT + CREATE_KEYED_TABLE + CREATE_JOINS, "ALTER TABLE prices ADD note STRING;");
 
   /** The id of table {@code prices}. */
   public static final int KEYED_TABLE_ID =

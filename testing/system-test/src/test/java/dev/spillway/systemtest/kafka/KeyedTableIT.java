@@ -1,7 +1,9 @@
 package dev.spillway.systemtest.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
@@ -9,14 +11,19 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,6 +33,16 @@ class KeyedTableIT {
       CREATE TABLE products (id BIGINT, title STRING, PRIMARY KEY (id) NOT ENFORCED);
       CREATE TABLE stock (shop STRING, id BIGINT, units INT, PRIMARY KEY (shop, id) NOT ENFORCED)
       WITH ('format' = 'debezium-json');
+      CREATE TABLE clicks (id BIGINT, arrival AS PROCTIME());
+      CREATE VIEW bestsellers AS SELECT r.id, p.title, r.click_count FROM (
+        SELECT *, ROW_NUMBER() OVER (
+          PARTITION BY window_start, window_end ORDER BY click_count DESC, id) AS row_num
+        FROM (
+          SELECT window_start, window_end, window_time, id, COUNT(*) AS click_count
+          FROM TABLE(HOP(TABLE clicks, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
+          GROUP BY window_start, window_end, window_time, id)) AS r
+      LEFT JOIN products FOR SYSTEM_TIME AS OF r.window_time AS p ON r.id = p.id
+      WHERE r.row_num <= 100;
       """;
   private static final int KEY_COUNT = 20;
 
@@ -35,19 +52,30 @@ class KeyedTableIT {
   @TempDir Path directory;
   private int changeCount;
 
+  /** For each product, its title or null by the arrival time of the change. */
+  private final Map<Integer, NavigableMap<Long, @Nullable String>> titlesByProduct =
+      new HashMap<>();
+
   @Test
-  void rowsSurviveAKillARestartAndARestore() throws Exception {
+  void rowsAndJoinsSurviveAKillARestartAndARestore() throws Exception {
     Path backup = directory.resolve("backup");
     try (LocalCluster cluster = defineCluster("original").withSql(SCRIPT).start()) {
+
+      post(
+          cluster,
+          "clicks/events",
+          IntStream.range(0, KEY_COUNT)
+              .mapToObj("{\"id\":%d}\n"::formatted)
+              .collect(Collectors.joining()));
       // Each read waits for a window, so the restart finds compacted segments.
       changeRowsOverKafka(cluster, 30);
-      changeRowsOverHttp(cluster);
-      applyDebeziumEvents(cluster);
       cluster.getNode(0).kill();
       changeRowsOverKafka(cluster, 5);
       cluster.killAll();
       cluster.resume();
-      checkAllRows(cluster);
+      checkJoinedTitles(cluster);
+      changeRowsOverHttp(cluster);
+      applyDebeziumEvents(cluster);
       runCommand("backup", backup.toString(), "--url=" + cluster.getHttpUri(1));
     }
 
@@ -66,7 +94,8 @@ class KeyedTableIT {
       post(cluster, "products/events", "{\"id\":1,\"price\":1.5}");
       assertThat(runCommand("row", "products", "id=1", "--url=" + cluster.getHttpUri(1)))
           .contains("{\"id\":1,\"title\":null,\"price\":1.50}");
-      cluster.executeSql(0, "DROP TABLE products; DROP TABLE stock");
+      cluster.executeSql(
+          0, "DROP VIEW bestsellers; DROP TABLE clicks; DROP TABLE products; DROP TABLE stock");
       cluster.executeSql(0, SCRIPT);
       expectedRows.clear();
       checkAllRows(cluster);
@@ -90,11 +119,49 @@ class KeyedTableIT {
         EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
       for (int index = 0; index < count; index++) {
         int id = ++changeCount * 7 % KEY_COUNT;
-        String row = changeCount % 6 == 0 ? null : formatRow(id, "change " + changeCount);
-        producer.send(new ProducerRecord<>("products", 1, null, formatRow(id, "replaced"))).get();
-        producer.send(new ProducerRecord<>("products", 0, Integer.toString(id), row)).get();
+        String title = changeCount % 6 == 0 ? null : "change " + changeCount;
+        String row = title == null ? null : formatRow(id, title);
+        var titles = titlesByProduct.computeIfAbsent(id, _ -> new TreeMap<>());
+        titles.put(
+            producer
+                .send(new ProducerRecord<>("products", 1, null, formatRow(id, "replaced")))
+                .get()
+                .timestamp(),
+            "replaced");
+        titles.put(
+            producer
+                .send(new ProducerRecord<>("products", 0, Integer.toString(id), row))
+                .get()
+                .timestamp(),
+            title);
         expectedRows.put(id, row);
         checkRow(cluster, 1, id);
+      }
+    }
+  }
+
+  /** Each window has the titles of one second before its last second. */
+  private void checkJoinedTitles(LocalCluster cluster) {
+    Instant now = Instant.now();
+    JsonNode windows =
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(
+                () -> cluster.getAllWindows(1, "bestsellers"),
+                page -> Instant.parse(page.path("published_to").asText()).isAfter(now))
+            .path("windows");
+    assertThat(windows.findValuesAsText("title")).contains("change 1", "null");
+    for (JsonNode window : windows) {
+      long versionMillis = Instant.parse(window.path("window_end").asText()).toEpochMilli() - 2000;
+      for (JsonNode row : window.path("rows")) {
+        var change =
+            titlesByProduct
+                .getOrDefault(row.path("id").asInt(), new TreeMap<>())
+                .lowerEntry(versionMillis);
+        assertThat(row.path("title").textValue())
+            .as("%s", window)
+            .isEqualTo(change == null ? null : change.getValue());
       }
     }
   }

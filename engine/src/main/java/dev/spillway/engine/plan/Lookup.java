@@ -1,0 +1,79 @@
+package dev.spillway.engine.plan;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * A join with a keyed table after the aggregate: a call of {@link ScalarFunction#LOOKUP}. The
+ * joined columns are members of its result, and an inner join is a filter on it.
+ *
+ * @param keys the values of the table's primary key, with the types of its columns
+ */
+public record Lookup(int tableId, String tableName, List<Expression> keys) {
+  private static final long SECOND_MILLIS = 1000;
+
+  /**
+   * Returns the time before which a window sees the changes of a table: one second before the
+   * second of its last millisecond. Those changes have usually been applied when the window closes.
+   */
+  public static long getVersionMillis(long windowEndMillis) {
+    return (Math.floorDiv(windowEndMillis - 1, SECOND_MILLIS) - 1) * SECOND_MILLIS;
+  }
+
+  public static boolean isLookup(Expression expression) {
+    return expression instanceof Expression.Call call && call.function() == ScalarFunction.LOOKUP;
+  }
+
+  public static boolean occursIn(Expression root) {
+    return root.containsMatch(Lookup::isLookup);
+  }
+
+  /** {@code call} must satisfy {@link #isLookup}. */
+  public static Lookup fromCall(Expression call) {
+    List<Expression> arguments = call.arguments();
+    return new Lookup(
+        ((Long) Objects.requireNonNull(((Expression.Literal) arguments.get(0)).value())).intValue(),
+        String.valueOf(((Expression.Literal) arguments.get(1)).value()),
+        arguments.subList(2, arguments.size()));
+  }
+
+  public Expression toCall(DataType rowType) {
+    List<Expression> arguments = new ArrayList<>(keys);
+    arguments.addFirst(new Expression.Literal(DataType.STRING, tableName));
+    arguments.addFirst(new Expression.Literal(DataType.BIGINT, (long) tableId));
+    return new Expression.Call(rowType, ScalarFunction.LOOKUP, arguments);
+  }
+
+  /** Returns the distinct lookups in {@code roots}, each after those that its keys depend on. */
+  public static List<Lookup> collect(List<Expression> roots) {
+    Set<Lookup> lookups = new LinkedHashSet<>();
+    roots.forEach(root -> addLookups(root, lookups));
+    return List.copyOf(lookups);
+  }
+
+  private static void addLookups(Expression expression, Set<Lookup> lookups) {
+    expression.arguments().forEach(argument -> addLookups(argument, lookups));
+    if (isLookup(expression)) {
+      lookups.add(fromCall(expression));
+    }
+  }
+
+  /** Returns the terms of {@code condition} that are evaluated before any lookup. */
+  public static Expression getLeadingCondition(Expression condition) {
+    if (!occursIn(condition)) {
+      return condition;
+    }
+    List<Expression> terms =
+        condition instanceof Expression.Call call && call.function() == ScalarFunction.AND
+            ? call.arguments().stream().takeWhile(term -> !occursIn(term)).toList()
+            : List.of();
+    return switch (terms.size()) {
+      case 0 -> Expression.Literal.TRUE;
+      case 1 -> terms.getFirst();
+      default -> new Expression.Call(DataType.BOOLEAN, ScalarFunction.AND, terms);
+    };
+  }
+}
