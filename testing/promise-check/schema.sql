@@ -44,3 +44,16 @@ SELECT window_start, window_end, COUNT(*) AS event_count,
     AS BIGINT)) AS risk
 FROM TABLE(TUMBLE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND))
 GROUP BY window_start, window_end;
+
+-- The nodes keep running state for these two, which every fault must preserve.
+CREATE VIEW recent_viewers AS
+SELECT window_start, window_end, product_id, COUNT(*) AS event_count,
+  COUNT(DISTINCT viewer_id) AS viewer_count
+FROM TABLE(HOP(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '1.5' SECOND, INTERVAL '9' SECOND))
+GROUP BY window_start, window_end, product_id;
+
+CREATE VIEW cumulative_viewers AS
+SELECT window_start, window_end, product_id, COUNT(*) AS event_count,
+  COUNT(DISTINCT viewer_id) AS viewer_count
+FROM TABLE(CUMULATE(TABLE checked_events, DESCRIPTOR(arrival_time), INTERVAL '3' SECOND, INTERVAL '2' MINUTE))
+GROUP BY window_start, window_end, product_id;

@@ -38,7 +38,11 @@ class CheckerTest {
 
   static Stream<Defect> listDefects() {
     return Stream.of(
-            listEventDefects(), listResultDefects(), listReaderDefects(), listRecoveryDefects())
+            listEventDefects(),
+            listResultDefects(),
+            listLongWindowDefects(),
+            listReaderDefects(),
+            listRecoveryDefects())
         .flatMap(List::stream);
   }
 
@@ -188,6 +192,78 @@ class CheckerTest {
             Promise.RECEIPTS,
             "wrong processed_count",
             replaceText("window_receipts", "\"processed_count\":59", "\"processed_count\":60")));
+  }
+
+  private static List<Defect> listLongWindowDefects() {
+    return List.of(
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a HOP counts a viewer once per step",
+            countRepeatedViewers("recent_viewers")),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a CUMULATE counts a viewer twice",
+            countRepeatedViewers("cumulative_viewers")),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a HOP omits a step without events",
+            removeRowsOfWindow("recent_viewers", START + 6000)),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a CUMULATE omits a step without events",
+            removeRowsOfWindow("cumulative_viewers", HORIZON)),
+        new Defect(
+            Promise.EXACT_RESULTS,
+            "a HOP keeps an expired group",
+            editRows(
+                EVERY_READER,
+                "recent_viewers",
+                rows ->
+                    rows.add(
+                        new Entry.Row(
+                            rows.size(),
+                            HORIZON - 1,
+                            rows.getLast()
+                                .json()
+                                .replace(formatTime(START + 10_500), formatTime(HORIZON))
+                                .replace(formatTime(START + 1500), formatTime(START + 3000)))))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "a CUMULATE starts late",
+            replaceText("cumulative_viewers", formatTime(START), formatTime(START + 1000))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "a HOP starts late",
+            replaceText("recent_viewers", formatTime(START - 7500), formatTime(START))),
+        new Defect(
+            Promise.WINDOW_ORDER,
+            "an earlier step of a CUMULATE follows",
+            editRows(EVERY_READER, "cumulative_viewers", rows -> repeatRow(rows, rows.getFirst()))),
+        new Defect(
+            Promise.RECEIPTS,
+            "a HOP's receipt has the start of its step",
+            replaceText("window_receipts", formatTime(START - 7500), formatTime(START))),
+        new Defect(
+            Promise.RECEIPTS,
+            "a CUMULATE's receipt counts only its last step",
+            editRows(
+                EVERY_READER,
+                "window_receipts",
+                rows -> {
+                  Entry.Row last = rows.removeLast();
+                  rows.add(
+                      new Entry.Row(
+                          last.offset(),
+                          last.timestamp(),
+                          last.json()
+                              .replace("\"acknowledged_count\":180", "\"acknowledged_count\":0")));
+                })),
+        new Defect(
+            Promise.STREAM_ORDER,
+            "a CUMULATE lacks a step",
+            removeWindow("STREAM-CUMULATIVE_VIEWERS", 1)),
+        new Defect(
+            Promise.RANGE_ORDER, "a HOP lacks a step", removeWindow("RANGE-RECENT_VIEWERS", 1)));
   }
 
   private static List<Defect> listReaderDefects() {
@@ -361,6 +437,29 @@ class CheckerTest {
                 row ->
                     new Entry.Row(
                         row.offset(), row.timestamp(), row.json().replace(oldText, newText))));
+  }
+
+  /** Replaces each {@code viewer_count} with its row's {@code event_count}. */
+  private static Consumer<List<Entry>> countRepeatedViewers(String topic) {
+    return editRows(
+        EVERY_READER,
+        topic,
+        rows ->
+            rows.replaceAll(
+                row ->
+                    new Entry.Row(
+                        row.offset(),
+                        row.timestamp(),
+                        row.json().replaceFirst("(\\d+)(,\"viewer_count\":)\\d+", "$1$2$1"))));
+  }
+
+  private static Consumer<List<Entry>> removeRowsOfWindow(String topic, long windowEnd) {
+    return editRows(
+        EVERY_READER, topic, rows -> rows.removeIf(row -> row.timestamp() == windowEnd - 1));
+  }
+
+  private static String formatTime(long timeMillis) {
+    return Instant.ofEpochMilli(timeMillis).toString();
   }
 
   private static Consumer<List<Entry>> editRows(

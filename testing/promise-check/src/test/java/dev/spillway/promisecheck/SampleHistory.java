@@ -23,10 +23,11 @@ import java.util.stream.Stream;
 /**
  * The history of a correct cluster. Requests 0 (HTTP, with a truncated event) and 1 (Kafka, with a
  * wrong type) are acknowledged, 2 is refused, and 3 (HTTP) has an unknown outcome but is counted.
+ * They leave the {@code HOP} before the horizon, and one viewer sees a product in two of its steps.
  */
 final class SampleHistory {
   static final long START = 1_800_000_000_000L;
-  static final long HORIZON = START + 3000;
+  static final long HORIZON = START + 12_000;
   static final Map<Long, Long> ARRIVALS =
       Map.of(0L, START + 100, 1L, START + 1100, 3L, START + 1700);
   static final Workload WORKLOAD =
@@ -35,6 +36,7 @@ final class SampleHistory {
           .filter(workload -> workload.createEvent(0, 5).isTruncated())
           .filter(workload -> workload.createEvent(1, 7).hasWrongType())
           .filter(workload -> countBadEvents(workload) == 2)
+          .filter(SampleHistory::hasReturningViewer)
           .findFirst()
           .orElseThrow();
 
@@ -50,7 +52,7 @@ final class SampleHistory {
     for (View view : View.values()) {
       HTTP_READER_KINDS.forEach(
           kind -> sample.entries.add(new Entry.Reader(kind + "-" + view, kind)));
-      for (long start = START; start < HORIZON; start += view.getWindowMillis()) {
+      for (long start = START; start < HORIZON; start += view.getStepMillis()) {
         sample.addWindow(view, start);
       }
     }
@@ -79,6 +81,17 @@ final class SampleHistory {
         .count();
   }
 
+  private static boolean hasReturningViewer(Workload workload) {
+    return streamEvents(workload, 3)
+        .anyMatch(
+            later ->
+                streamEvents(workload, 1)
+                    .anyMatch(
+                        earlier ->
+                            earlier.productId() == later.productId()
+                                && earlier.viewerId() == later.viewerId()));
+  }
+
   private static Stream<Event> streamEvents(Workload workload, long requestId) {
     return IntStream.range(0, EVENTS_PER_REQUEST)
         .mapToObj(index -> workload.createEvent(requestId, index));
@@ -103,8 +116,14 @@ final class SampleHistory {
             new Entry.Abandonment(3)));
   }
 
-  private void addWindow(View view, long start) {
-    long end = start + view.getWindowMillis();
+  private void addWindow(View view, long stepStart) {
+    long end = stepStart + view.getStepMillis();
+    long start =
+        switch (view) {
+          case RECENT_VIEWERS -> end - 9000;
+          case CUMULATIVE_VIEWERS -> START;
+          default -> stepStart;
+        };
     List<Event> events = listEvents(start, end);
     List<Event> goodEvents = events.stream().filter(event -> !event.isDeadLetterOf(view)).toList();
     String bounds =
@@ -155,6 +174,14 @@ final class SampleHistory {
       case RANKED_PRODUCTS ->
           IntStream.rangeClosed(1, 10)
               .mapToObj(rank -> formatProduct(products.get(rank - 1)) + ",\"row_num\":" + rank)
+              .toList();
+      case RECENT_VIEWERS, CUMULATIVE_VIEWERS ->
+          products.stream()
+              .map(
+                  group ->
+                      formatProduct(group)
+                          + ",\"viewer_count\":"
+                          + group.stream().map(Event::viewerId).distinct().count())
               .toList();
       case RISK_TOTALS ->
           List.of(

@@ -79,7 +79,7 @@ final class EventCheck {
     }
     int index = event.index();
     long arrivalMillis = Json.getMillis(row, "arrival_time");
-    long windowStart = REQUEST_EVENTS.getWindowStart(arrivalMillis);
+    long windowStart = REQUEST_EVENTS.getStepStart(arrivalMillis);
     if (row.hasNonNull("view")) {
       addViewDeadLetter(event, row.path("view").asText(), windowStart);
     } else {
@@ -171,7 +171,7 @@ final class EventCheck {
       report.addViolation(
           Promise.NO_LOSS, describe(event) + " is missing despite " + acknowledgement);
     } else if (acknowledgement.firstOffset() != Entry.NO_OFFSET
-        && windowStart != REQUEST_EVENTS.getWindowStart(acknowledgement.arrivalMillis())) {
+        && windowStart != REQUEST_EVENTS.getStepStart(acknowledgement.arrivalMillis())) {
       report.addViolation(
           Promise.ACKNOWLEDGED_WINDOW,
           describe(event) + " is in window " + windowStart + " despite " + acknowledgement);

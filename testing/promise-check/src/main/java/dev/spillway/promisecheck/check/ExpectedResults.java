@@ -4,12 +4,15 @@ import dev.spillway.promisecheck.history.View;
 import dev.spillway.promisecheck.history.Workload;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Evaluates the views of {@code schema.sql} over the counted events. */
 final class ExpectedResults {
@@ -21,17 +24,33 @@ final class ExpectedResults {
     private long risk;
     private final Map<Integer, ProductTotals> products = new HashMap<>();
 
-    private void addEvent(Workload.Event event) {
+    private void addEvent(Workload.Event event, View view) {
       eventCount++;
       risk += event.getRisk();
       ProductTotals product = products.computeIfAbsent(event.productId(), ProductTotals::new);
       product.eventCount++;
       product.cents += event.cents();
+      if (view.hasViewerCount()) {
+        product.viewerIds.set(event.viewerId());
+      }
+    }
+
+    private void addStep(Totals step) {
+      eventCount += step.eventCount;
+      deadLetterCount += step.deadLetterCount;
+      risk += step.risk;
+      for (ProductTotals part : step.products.values()) {
+        ProductTotals product = products.computeIfAbsent(part.productId, ProductTotals::new);
+        product.eventCount += part.eventCount;
+        product.cents += part.cents;
+        product.viewerIds.or(part.viewerIds);
+      }
     }
   }
 
   private static final class ProductTotals {
     final int productId;
+    final BitSet viewerIds = new BitSet(0);
     long eventCount;
     long cents;
 
@@ -40,37 +59,43 @@ final class ExpectedResults {
     }
   }
 
-  private final Map<View, Map<Long, Totals>> windowsByView = new EnumMap<>(View.class);
+  private final Map<View, NavigableMap<Long, Totals>> stepsByView = new EnumMap<>(View.class);
 
   /** {@code sliceStart} is that of a {@code request_events} window, whose length divides all. */
   void addEvent(Workload.Event event, long sliceStart) {
     for (View view : View.values()) {
       Totals totals =
-          getWindows(view).computeIfAbsent(view.getWindowStart(sliceStart), _ -> new Totals());
+          getSteps(view).computeIfAbsent(view.getStepStart(sliceStart), _ -> new Totals());
       if (event.isDeadLetterOf(view)) {
         totals.deadLetterCount++;
       } else {
-        totals.addEvent(event);
+        totals.addEvent(event, view);
       }
     }
   }
 
-  /** Returns the start of each window of {@code view} that has events. */
-  Set<Long> getWindowStarts(View view) {
-    return Set.copyOf(getWindows(view).keySet());
+  /** Returns the start of each step of {@code view} that has events. */
+  Set<Long> getStepStarts(View view) {
+    return Set.copyOf(getSteps(view).keySet());
   }
 
-  Totals getTotals(View view, long windowStart) {
-    return getWindows(view).getOrDefault(windowStart, new Totals());
+  /** Returns the totals of the window whose last step begins at {@code stepStart}. */
+  Totals computeTotals(View view, long stepStart) {
+    var totals = new Totals();
+    getSteps(view)
+        .subMap(view.getWindowStart(stepStart), true, stepStart, true)
+        .values()
+        .forEach(totals::addStep);
+    return totals;
   }
 
-  private Map<Long, Totals> getWindows(View view) {
-    return windowsByView.computeIfAbsent(view, _ -> new HashMap<>());
+  private NavigableMap<Long, Totals> getSteps(View view) {
+    return stepsByView.computeIfAbsent(view, _ -> new TreeMap<>());
   }
 
   /** Returns each row as the JSON members that follow the window bounds. */
-  List<String> computeRows(View view, long windowStart) {
-    Totals totals = getTotals(view, windowStart);
+  List<String> computeRows(View view, long stepStart) {
+    Totals totals = computeTotals(view, stepStart);
     List<ProductTotals> ranking =
         totals.products.values().stream()
             .sorted(
@@ -85,6 +110,8 @@ final class ExpectedResults {
         rows.add(prefix + ",\"revenue\":" + BigDecimal.valueOf(product.cents, 2) + "}");
       } else if (view == View.RANKED_PRODUCTS && rows.size() < TOP_COUNT) {
         rows.add(prefix + ",\"row_num\":" + (rows.size() + 1) + "}");
+      } else if (view.hasViewerCount()) {
+        rows.add(prefix + ",\"viewer_count\":" + product.viewerIds.cardinality() + "}");
       }
     }
     if (view == View.RISK_TOTALS && totals.eventCount > 0) {

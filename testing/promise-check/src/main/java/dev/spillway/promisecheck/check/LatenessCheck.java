@@ -26,7 +26,7 @@ final class LatenessCheck {
 
   private final Map<Delivery, Long> receiptMillisByDelivery = new LinkedHashMap<>();
 
-  private record Delivery(String reader, View view, long windowStart) {}
+  private record Delivery(String reader, View view, long stepStart) {}
 
   LatenessCheck(History history, Report report) {
     this.history = history;
@@ -51,9 +51,8 @@ final class LatenessCheck {
       }
     }
     for (Entry.Window window : history.select(Entry.Window.class)) {
-      long start =
-          Instant.parse(Json.parse(window.json()).path("window_start").asText()).toEpochMilli();
-      addReceipt(window.reader(), window.view(), start, window.timeMillis());
+      long stepStart = window.view().readStepStart(Json.parse(window.json()));
+      addReceipt(window.reader(), window.view(), stepStart, window.timeMillis());
     }
     receiptMillisByDelivery.forEach(this::checkDelivery);
   }
@@ -62,14 +61,16 @@ final class LatenessCheck {
     Entry.ReaderKind kind = history.readerKinds.get(reader);
     if (kind == Entry.ReaderKind.ASSIGNED || kind == Entry.ReaderKind.STREAM) {
       receiptMillisByDelivery.merge(
-          new Delivery(reader, view, view.getWindowStart(windowMillis)), receiptMillis, Math::max);
+          new Delivery(reader, view, view.getStepStart(windowMillis)), receiptMillis, Math::max);
     }
   }
 
-  /** The cluster's clock may be far off, so the window's own acknowledgements convert its end. */
+  /**
+   * The cluster's clock may be far off, so the last step's own acknowledgements convert its end.
+   */
   private void checkDelivery(Delivery delivery, long receiptMillis) {
-    long end = delivery.windowStart() + delivery.view().getWindowMillis();
-    Collection<Long> offsets = ackOffsetsByArrival.subMap(delivery.windowStart(), end).values();
+    long end = delivery.stepStart() + delivery.view().getStepMillis();
+    Collection<Long> offsets = ackOffsetsByArrival.subMap(delivery.stepStart(), end).values();
     if (offsets.isEmpty()) {
       return;
     }

@@ -35,20 +35,26 @@ final class ResultCheck {
 
   void run() {
     for (View view : View.values()) {
-      var windowStarts = new TreeSet<>(expected.getWindowStarts(view));
-      windowStarts.addAll(topics.getWindows(view.getTopic()).keySet());
-      windowStarts.forEach(windowStart -> checkRows(view, windowStart));
+      var stepStarts = new TreeSet<>(expected.getStepStarts(view));
+      // A window can have rows although its last step has no events.
+      for (long stepStart = findFirstStepStart(view);
+          stepStart < history.end.horizonMillis();
+          stepStart += view.getStepMillis()) {
+        stepStarts.add(stepStart);
+      }
+      stepStarts.addAll(topics.getWindows(view.getTopic()).keySet());
+      stepStarts.forEach(stepStart -> checkRows(view, stepStart));
       checkReceipts(view);
     }
     var startsByReader = new HashMap<String, List<Long>>();
     var viewsByReader = new HashMap<String, View>();
     for (Entry.Window window : history.select(Entry.Window.class)) {
       JsonNode json = Json.parse(window.json());
-      long windowStart = Json.getMillis(json, "window_start");
+      long stepStart = window.view().readStepStart(json);
       viewsByReader.put(window.reader(), window.view());
-      startsByReader.computeIfAbsent(window.reader(), _ -> new ArrayList<>()).add(windowStart);
-      if (windowStart < history.end.horizonMillis()) {
-        checkHttpWindow(window, json, windowStart);
+      startsByReader.computeIfAbsent(window.reader(), _ -> new ArrayList<>()).add(stepStart);
+      if (stepStart < history.end.horizonMillis()) {
+        checkHttpWindow(window, json, stepStart);
       }
     }
     ORDER_PROMISES.forEach(
@@ -63,10 +69,10 @@ final class ResultCheck {
         });
   }
 
-  private void checkRows(View view, long windowStart) {
-    List<JsonNode> rows = getRows(view, windowStart);
+  private void checkRows(View view, long stepStart) {
+    List<JsonNode> rows = getRows(view, stepStart);
     if (rows.stream().map(row -> row.path(view.getKeyColumn())).distinct().count() != rows.size()) {
-      report.addViolation(Promise.EMITTED_ONCE, view + " repeats a key in window " + windowStart);
+      report.addViolation(Promise.EMITTED_ONCE, view + " repeats a key in window " + stepStart);
     }
     if (view == View.REQUEST_EVENTS) {
       return; // EventCheck has compared these rows with the acknowledgements.
@@ -81,58 +87,62 @@ final class ResultCheck {
             .toList();
     compareRows(
         Promise.EXACT_RESULTS,
-        view + " window " + windowStart,
-        expected.computeRows(view, windowStart),
+        view + " window " + stepStart,
+        expected.computeRows(view, stepStart),
         actualRows);
   }
 
   private void checkReceipts(View view) {
-    var windowStarts = new ArrayList<Long>();
+    var stepStarts = new ArrayList<Long>();
     for (JsonNode receipt : topics.getReceipts(view)) {
-      long windowStart = Json.getMillis(receipt, "window_start");
-      windowStarts.add(windowStart);
+      long stepStart = view.readStepStart(receipt);
+      stepStarts.add(stepStart);
       checkCounts(Promise.RECEIPTS, "the receipt", view, receipt);
       if (Json.getLong(receipt, "processed_count")
-          != expected.getTotals(view, windowStart).eventCount) {
+          != expected.computeTotals(view, stepStart).eventCount) {
         report.addViolation(Promise.RECEIPTS, "wrong processed_count in " + receipt);
       }
     }
-    report.addCount("windows", windowStarts.size());
-    checkSequence(Promise.RECEIPTS, "the receipts of " + view, view, windowStarts);
+    report.addCount("windows", stepStarts.size());
+    checkSequence(Promise.RECEIPTS, "the receipts of " + view, view, stepStarts);
   }
 
-  private void checkHttpWindow(Entry.Window window, JsonNode json, long windowStart) {
+  private void checkHttpWindow(Entry.Window window, JsonNode json, long stepStart) {
     report.addCount("windows read over HTTP", 1);
     checkCounts(Promise.WHOLE_WINDOWS, window.reader(), window.view(), json);
     compareRows(
         Promise.WHOLE_WINDOWS,
-        window.reader() + " window " + windowStart,
-        getRows(window.view(), windowStart).stream().map(JsonNode::toString).toList(),
+        window.reader() + " window " + stepStart,
+        getRows(window.view(), stepStart).stream().map(JsonNode::toString).toList(),
         json.required("rows").valueStream().map(JsonNode::toString).toList());
   }
 
   private void checkCounts(Promise promise, String source, View view, JsonNode json) {
-    long windowStart = Json.getMillis(json, "window_start");
-    ExpectedResults.Totals totals = expected.getTotals(view, windowStart);
+    long stepStart = view.readStepStart(json);
+    ExpectedResults.Totals totals = expected.computeTotals(view, stepStart);
     List<Long> expectedValues =
         List.of(
-            windowStart + view.getWindowMillis(),
+            view.getWindowStart(stepStart),
             totals.eventCount + totals.deadLetterCount,
             totals.deadLetterCount,
-            (long) getRows(view, windowStart).size());
+            (long) getRows(view, stepStart).size());
     List<Long> actualValues =
         List.of(
-            Json.getMillis(json, "window_end"),
+            Json.getMillis(json, "window_start"),
             Json.getLong(json, "acknowledged_count"),
             Json.getLong(json, "dead_letter_count"),
             Json.getLong(json, "row_count"));
+    if (stepStart != view.getStepStart(stepStart)) {
+      report.addViolation(
+          promise, source + " of " + view + " has a step that starts at " + stepStart);
+    }
     if (!actualValues.equals(expectedValues)) {
       report.addViolation(
           promise,
           source
               + " of "
               + view
-              + " has [window_end, acknowledged_count, dead_letter_count, row_count] "
+              + " has [window_start, acknowledged_count, dead_letter_count, row_count] "
               + actualValues
               + ", expected "
               + expectedValues);
@@ -140,23 +150,25 @@ final class ResultCheck {
   }
 
   /** Requires consecutive windows, from the first with events to the horizon. */
-  private void checkSequence(Promise promise, String source, View view, List<Long> windowStarts) {
-    long firstStart =
-        expected.getWindowStarts(view).stream()
-            .min(Long::compare)
-            .orElse(history.end.horizonMillis());
+  private void checkSequence(Promise promise, String source, View view, List<Long> stepStarts) {
+    long firstStart = findFirstStepStart(view);
     long nextStart =
-        windowStarts.isEmpty() ? firstStart : Math.min(firstStart, windowStarts.getFirst());
-    for (long windowStart : windowStarts) {
-      if (windowStart != nextStart) {
-        report.addViolation(
-            promise, source + ": window " + windowStart + ", expected " + nextStart);
+        stepStarts.isEmpty() ? firstStart : Math.min(firstStart, stepStarts.getFirst());
+    for (long stepStart : stepStarts) {
+      if (stepStart != nextStart) {
+        report.addViolation(promise, source + ": window " + stepStart + ", expected " + nextStart);
       }
-      nextStart = windowStart + view.getWindowMillis();
+      nextStart = stepStart + view.getStepMillis();
     }
     if (nextStart < history.end.horizonMillis()) {
       report.addViolation(promise, source + ": no window from " + nextStart);
     }
+  }
+
+  private long findFirstStepStart(View view) {
+    return expected.getStepStarts(view).stream()
+        .min(Long::compare)
+        .orElse(history.end.horizonMillis());
   }
 
   private void compareRows(
@@ -175,7 +187,7 @@ final class ResultCheck {
         });
   }
 
-  private List<JsonNode> getRows(View view, long windowStart) {
-    return topics.getWindows(view.getTopic()).getOrDefault(windowStart, List.of());
+  private List<JsonNode> getRows(View view, long stepStart) {
+    return topics.getWindows(view.getTopic()).getOrDefault(stepStart, List.of());
   }
 }

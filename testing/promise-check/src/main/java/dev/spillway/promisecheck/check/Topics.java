@@ -37,7 +37,7 @@ final class Topics {
     return horizonOffsets;
   }
 
-  /** Returns the rows of {@code topic} by window start. */
+  /** Returns the rows of {@code topic} by the start of their window's last step. */
   NavigableMap<Long, List<JsonNode>> getWindows(String topic) {
     return windowsByTopic.computeIfAbsent(topic, _ -> new TreeMap<>());
   }
@@ -79,25 +79,27 @@ final class Topics {
     long previousStart = Long.MIN_VALUE;
     for (Entry.Row row : rows.values()) {
       JsonNode json = Json.parse(row.json());
-      long windowStart = Json.getMillis(json, "window_start");
-      // The receipts of views with different window lengths interleave.
-      if (windowStart < previousStart && !partition.topic().equals(View.RECEIPTS)) {
+      boolean isReceipt = partition.topic().equals(View.RECEIPTS);
+      View windowView = isReceipt ? findView(json.path("view").asText()) : view;
+      long stepStart =
+          windowView == null
+              ? Json.getMillis(json, "window_start")
+              : windowView.readStepStart(json);
+      // The receipts of views with different steps interleave.
+      if (stepStart < previousStart && !isReceipt) {
         report.addViolation(
             Promise.WINDOW_ORDER, partition + ": " + row + " follows window " + previousStart);
       }
-      previousStart = windowStart;
+      previousStart = stepStart;
       if (view != null) {
         checkViewRow(view, partition, row, json);
       }
       // The recorder waits only for its own views, so others can publish after its last read.
-      boolean isOtherReceipt =
-          partition.topic().equals(View.RECEIPTS) && findView(json.path("view").asText()) == null;
-      if (windowStart < horizonMillis && !isOtherReceipt) {
+      boolean isOtherReceipt = isReceipt && windowView == null;
+      if (stepStart < horizonMillis && !isOtherReceipt) {
         horizonOffsets.put(partition, row.offset() + 1);
-        getWindows(partition.topic())
-            .computeIfAbsent(windowStart, _ -> new ArrayList<>())
-            .add(json);
-        if (partition.topic().equals(View.RECEIPTS)) {
+        getWindows(partition.topic()).computeIfAbsent(stepStart, _ -> new ArrayList<>()).add(json);
+        if (isReceipt) {
           receipts.add(json);
         }
       }
@@ -106,11 +108,10 @@ final class Topics {
   }
 
   private void checkViewRow(View view, TopicPartition partition, Entry.Row row, JsonNode json) {
-    long windowStart = Json.getMillis(json, "window_start");
-    long windowEnd = Json.getMillis(json, "window_end");
-    if (windowStart != view.getWindowStart(windowStart)
-        || windowEnd != windowStart + view.getWindowMillis()
-        || row.timestamp() != windowEnd - 1) {
+    long stepStart = view.readStepStart(json);
+    if (stepStart != view.getStepStart(stepStart)
+        || Json.getMillis(json, "window_start") != view.getWindowStart(stepStart)
+        || row.timestamp() != Json.getMillis(json, "window_end") - 1) {
       report.addViolation(
           Promise.WINDOW_ORDER, partition + ": wrong window bounds or timestamp in " + row);
     }

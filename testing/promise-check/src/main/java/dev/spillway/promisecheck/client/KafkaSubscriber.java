@@ -55,9 +55,9 @@ final class KafkaSubscriber {
   static void lookUpOffsets(Session session, List<TopicPartition> partitions, long horizonMillis) {
     List<String> viewTopics = Arrays.stream(View.values()).map(View::getTopic).toList();
     try (var consumer = createConsumer(session, Map.of())) {
-      for (long timestamp = View.LONGEST.getWindowStart(session.startMillis);
+      for (long timestamp = View.LONGEST_STEP.getStepStart(session.startMillis);
           timestamp <= horizonMillis;
-          timestamp += View.LONGEST.getWindowMillis()) {
+          timestamp += View.LONGEST_STEP.getStepMillis()) {
         var timestamps = new HashMap<TopicPartition, Long>();
         for (TopicPartition partition : partitions) {
           if (viewTopics.contains(partition.topic())) {

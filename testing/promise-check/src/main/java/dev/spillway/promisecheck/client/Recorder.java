@@ -57,13 +57,13 @@ public final class Recorder {
     Thread.sleep(Math.max(0, session.getLoadEndMillis() - System.currentTimeMillis()));
     waitForClients("producers to finish", producers);
     long horizonMillis =
-        View.LONGEST.getWindowStart(session.getLastArrivalMillis())
-            + View.LONGEST.getWindowMillis();
+        View.LONGEST_STEP.getStepStart(session.getLastArrivalMillis())
+            + View.LONGEST_STEP.getStepMillis();
     for (String address : session.options.httpAddresses) {
       waitUntil(address + " to be ready", () -> fetchBody(address, "/readyz").isPresent());
       waitUntil(
           address + " to publish",
-          () -> hasPublished(address, horizonMillis + View.LONGEST.getWindowMillis()));
+          () -> hasPublished(address, horizonMillis + View.LONGEST_STEP.getStepMillis()));
     }
     Map<TopicPartition, Long> endOffsets = rereadTopics();
     waitUntil(

@@ -25,7 +25,7 @@ import java.util.List;
   @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-  int FORMAT_VERSION = 5;
+  int FORMAT_VERSION = 6;
 
   /** The offset of an acknowledgement that carries neither an offset nor an arrival time. */
   long NO_OFFSET = -1;
