@@ -24,7 +24,6 @@ final class SpilledLeaf extends ValueSet {
   private ValueSet changes;
 
   private long size;
-  private long totalCount;
   private long firstKey;
   private long lastKey;
 
@@ -53,11 +52,6 @@ final class SpilledLeaf extends ValueSet {
   @Override
   public long getSize() {
     return size;
-  }
-
-  @Override
-  public long getTotalCount() {
-    return totalCount;
   }
 
   @Override

@@ -24,7 +24,6 @@ final class ValueBranch extends ValueSet {
   private long[] upperBounds = {};
 
   private long size;
-  private long totalCount;
   private long memoryBytes;
 
   /** The entries of a sorted page from {@code start} to below {@code end}, with their child. */
@@ -38,11 +37,6 @@ final class ValueBranch extends ValueSet {
   @Override
   public long getSize() {
     return size;
-  }
-
-  @Override
-  public long getTotalCount() {
-    return totalCount;
   }
 
   @Override

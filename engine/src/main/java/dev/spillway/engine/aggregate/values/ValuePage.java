@@ -29,7 +29,6 @@ final class ValuePage extends ValueSet {
   long[] counts = NO_LONGS;
   byte[][] texts = NO_TEXTS;
   int size;
-  private long totalCount;
   private long textBytes;
 
   ValuePage(boolean hasCounts, boolean hasTexts) {
@@ -44,11 +43,6 @@ final class ValuePage extends ValueSet {
   @Override
   public long getSize() {
     return size;
-  }
-
-  @Override
-  public long getTotalCount() {
-    return totalCount;
   }
 
   @Override

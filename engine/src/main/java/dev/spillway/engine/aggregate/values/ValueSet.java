@@ -17,6 +17,8 @@ import java.util.List;
  * No change costs more than the pages that it touches, because nothing is ever rehashed.
  */
 public abstract sealed class ValueSet permits ValuePage, ValueBranch, SpilledLeaf {
+  long totalCount;
+
   /** Returns a set that must stay empty. */
   public static ValueSet createEmptySet() {
     return new ValuePage(true, false);
@@ -26,7 +28,9 @@ public abstract sealed class ValueSet permits ValuePage, ValueBranch, SpilledLea
   public abstract long getSize();
 
   /** Returns the sum of the counts of a multiset. */
-  public abstract long getTotalCount();
+  public final long getTotalCount() {
+    return totalCount;
+  }
 
   /** Returns the sum of the counts of the entries up to and including {@code key}. */
   public abstract long countAtMost(long key);
