@@ -139,7 +139,7 @@ final class ViewBuilder {
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
-    return view;
+    return getWindow().hasRunningState() ? AggregateOrder.sortAggregates(table, view) : view;
   }
 
   /** The terms without a join come first, so that only the groups that pass them are looked up. */

@@ -70,6 +70,25 @@ class AggregateTest {
   }
 
   @Test
+  void theAggregatesOfALongWindowDoNotDependOnWhereTheyAreUsed() {
+    String source =
+        " FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' HOUR)) $group, k ";
+    String query =
+        "SELECT SUM(i) AS s, PERCENTILE(i, 1) AS high, PERCENTILE(i, 0) AS low, COUNT(*) AS n"
+            + source
+            + "HAVING PERCENTILE(i, 0.5) = 20"
+            + " QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY SUM(i)) = 1";
+    String replacement =
+        "SELECT PERCENTILE(i, 0) + PERCENTILE(i, 0.5), SUM(i)"
+            + source
+            + "HAVING COUNT(*) > PERCENTILE(i, 1)";
+
+    assertThat(Fixtures.planView(query).hasSameAggregate(Fixtures.planView(replacement))).isTrue();
+    assertThat(LocalPipeline.runQuery(query, RECORDS, 1).rows())
+        .containsExactly("{\"s\":70,\"high\":40.0,\"low\":10.0,\"n\":5}");
+  }
+
+  @Test
   void aFunctionThatIsOlderThanTheAggregateOfItsNameIsStillCalled() {
     Catalog current = Fixtures.CATALOG;
     FunctionDefinition function =
