@@ -26,6 +26,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 public final class Subscriber implements AutoCloseable {
   private static final int MAX_POLL_RECORDS = 20_000;
   private static final int MAX_QUEUED_POLLS = 1024;
+  private static final int MIN_SETUP_TIMEOUT_MILLIS = 300;
 
   /** The client notices a request timeout only when it wakes up. See journal/leadership.md. */
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
@@ -41,6 +42,7 @@ public final class Subscriber implements AutoCloseable {
 
   public Subscriber(Target target, TopicLog log) {
     this.log = log;
+    int timeoutMillis = (int) Math.ceil(0.3 * target.requestTimeoutMillis());
     Map<String, Object> config =
         Map.ofEntries(
             Map.entry("auto.offset.reset", "none"),
@@ -54,7 +56,10 @@ public final class Subscriber implements AutoCloseable {
             Map.entry("metadata.max.age.ms", target.requestTimeoutMillis() / 10),
             // Above retry.backoff.ms, so that another node is asked for metadata after a timeout.
             Map.entry("reconnect.backoff.ms", 60),
-            Map.entry("request.timeout.ms", (int) Math.ceil(0.3 * target.requestTimeoutMillis())));
+            Map.entry(
+                "socket.connection.setup.timeout.ms",
+                Math.max(MIN_SETUP_TIMEOUT_MILLIS, timeoutMillis)),
+            Map.entry("request.timeout.ms", timeoutMillis));
     consumer =
         new KafkaConsumer<>(
             target.createKafkaConfig("consumer", config),
