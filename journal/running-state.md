@@ -57,6 +57,8 @@ A sum of doubles cannot subtract, because a large value pushes the low bins out,
 | `MAX`, string keys | 2.7 to 3.1 | 2.8 to 3.0 |
 | `SUM` of doubles, before the change below | 5.4 to 5.8 | 5.5 to 6.3 |
 
+On real processes, two single nodes ran at the same time with slides of 100 ms, 2,000 keys and 20,000 events a second. In three periods of 30 s, a whole node took 13.9, 15.8 and 12.9 ms per slide for 10 steps, and 15.2, 16.4 and 14.2 for 3,600.
+
 When the longer window has more groups, it misses the cache more often. With 20,000 events a step over a million uniform keys, a top 100 took 18 to 20 ms for 10 s (165,000 groups), and 27 to 30 ms for 5 minutes (997,000).
 
 One key group that grew by 50,000 new keys a step:
@@ -71,6 +73,7 @@ One key group that grew by 50,000 new keys a step:
 | Rounding a sum of doubles without `BigInteger` | 5.4 to 5.8 ms per slide fell to 4.3 to 4.9 |
 | Prefetching the heap entries of a batch | 31 to 36 ms fell to 27 to 30, with a million groups. Measured together with the next row |
 | Prefetching the slots of long keys | None in a view without a heap: 34 to 36 ms became 35 to 38. Removed |
+| Removing a group when it expires, and merging no step of a second twice. Each slide had searched all stale groups, which a replay never clears | Replaying a `HOP` of 7.5 million groups: 4.5 s fell to 2.0. The table above is from before |
 | Keeping the rows of an evicted shard until it changes | A step without input over 4 million evicted groups: 1,384 ms fell to 3 |
 
 ## State beyond the memory
@@ -96,9 +99,20 @@ Three nodes with 230 MB each for state had a `CUMULATE` with `HAVING`, and a `HO
 | Evicted shards | 60 s | 3.9 million | Up to 0.7 s late at 3 million keys | 9 to 12 s late when the input ended, 20 s later |
 | Cold groups | 100 s | 7.1 million | Up to 0.5 s late at 5 million keys | Up to 6.7 s late while the state was loaded, then on time |
 
+One key group with 60 MB of memory got 20,000 keys a step. Its blocks were compressed, but read from memory. As an evicted state, the first row would take about 2,800 ms a step.
+
+| View | Keys | Groups at the end | Median and worst of the last 20 steps, with their spills |
+|---|---|---|---|
+| `CUMULATE`, top 100 | All new | 8 million, ten times the memory | 38 and 285 ms |
+| `CUMULATE`, `HAVING` | Nearly half are cold | 4.9 million | 221 and 429 ms |
+| `HOP`, top 100 | All new, and all expiring ones are cold | 4 million | 251 and 410 ms |
+
+So a changed group that is on disk costs about 10 µs, because it is read twice.
+
 ## Wrong guesses and limits
 
 - The first version wrote checkpoints, with frozen shards and blocks by virtual group. Compacting the committed panes does the same with stages that exist, so it was deleted before it ran.
 - Evicting a shard looked like the last resort that always helps. A `HOP` with few groups and a long log frees kilobytes that way, and then reads its whole window at each step. Such a shard now stays.
+- The shards of a step run on one thread. They are independent, but the store and the top-k bound are shared.
 - A `HAVING` or `ORDER BY` that reads a window bound evaluates every group at each step.
 - Groups whose sort keys share their first 16 bytes with the last one of the top-k are all candidates.

@@ -60,6 +60,11 @@ final class LongKeyIndex implements KeyIndex {
   @Override
   public void merge(WireReader reader, int[] groups) {
     int nullIndex = reader.readVarInt() - 1;
+    if (size == 0 && groups.length >= keyByGroup.length) {
+      // All keys are new, so each smaller capacity would only be rehashed.
+      keyByGroup = new long[2 * Integer.highestOneBit(groups.length)];
+      slots = new int[Math.multiplyExact(2, keyByGroup.length)];
+    }
     // Decoding first keeps its branch misses from serializing the cache misses of the probes.
     long[] keys = new long[groups.length];
     for (int index = 0; index < keys.length; index++) {

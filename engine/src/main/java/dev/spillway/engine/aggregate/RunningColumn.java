@@ -55,7 +55,9 @@ interface RunningColumn {
   long getMemoryBytes();
 
   /** As {@link Accumulator#getMaxValueBytes}. */
-  int getMaxValueBytes();
+  default int getMaxValueBytes() {
+    return 0;
+  }
 
   void addStep(WireReader states, int[] groups, int step);
 
@@ -140,11 +142,6 @@ interface RunningColumn {
     @Override
     public long getMemoryBytes() {
       return accumulator.getMemoryBytes();
-    }
-
-    @Override
-    public int getMaxValueBytes() {
-      return 0;
     }
 
     @Override

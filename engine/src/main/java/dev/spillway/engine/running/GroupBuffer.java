@@ -3,8 +3,10 @@ package dev.spillway.engine.running;
 import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.spill.Iterators;
+import dev.spillway.engine.stage.StageGraph;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.function.Consumer;
@@ -19,6 +21,10 @@ final class GroupBuffer {
   private static final int MIN_COMPACTION_BYTES = 4 << 10;
 
   private final ViewDefinition view;
+
+  /** A step of a HOP that is no longer than a pane repeats too few keys to be worth a merge. */
+  private final boolean mergesBlocks;
+
   private BlockQueue blocks = new BlockQueue();
 
   /** The length of the first blocks, which come from one table. */
@@ -26,6 +32,9 @@ final class GroupBuffer {
 
   GroupBuffer(ViewDefinition view) {
     this.view = view;
+    mergesBlocks =
+        view.window().kind() != Window.Kind.HOP
+            || view.window().stepMillis() > StageGraph.PANE_MILLIS;
   }
 
   /** Returns {@code groups} as arguments of {@link GroupTable#merge}, each of a limited size. */
@@ -62,7 +71,7 @@ final class GroupBuffer {
 
   /** Passes all blocks to {@code consumer}, which must release them. */
   void drainBlocks(Consumer<Block> consumer) {
-    if (!blocks.hasSpilledBlocks() && distinctBytes < blocks.getContentBytes()) {
+    if (mergesBlocks && !blocks.hasSpilledBlocks() && distinctBytes < blocks.getContentBytes()) {
       compact(null);
     }
     while (!blocks.isEmpty()) {
@@ -105,7 +114,7 @@ final class GroupBuffer {
   }
 
   private void compactIfDoubled(@Nullable BlockStore store) {
-    if (blocks.getContentBytes() > 2 * distinctBytes + MIN_COMPACTION_BYTES) {
+    if (mergesBlocks && blocks.getContentBytes() > 2 * distinctBytes + MIN_COMPACTION_BYTES) {
       compact(store);
     }
   }

@@ -99,7 +99,14 @@ final class IndexedTable {
   }
 
   void expireStep(ByteBuffer encoded, int step) {
-    markStale(table.expireStep(encoded, step));
+    for (int group : table.expireStep(encoded, step)) {
+      if (table.isLive(group) || !cold.isEmpty()) {
+        staleGroups.set(group);
+      } else {
+        removeGroup(group);
+      }
+    }
+    table.compactKeys();
   }
 
   /** Notes that the input of the {@code encoded} groups in {@link ColdGroups} has expired. */
@@ -107,30 +114,18 @@ final class IndexedTable {
     markStale(table.addKeys(encoded));
   }
 
-  /** Removes the stale groups that are not live, unless that takes an evaluation to know. */
-  void removeExpiredGroups() {
-    if (cold.isEmpty()) {
-      for (int group = staleGroups.nextSetBit(0);
-          group >= 0;
-          group = staleGroups.nextSetBit(group + 1)) {
-        if (!table.isLive(group)) {
-          removeGroup(group);
-        }
-      }
-    }
-    table.compactKeys();
-  }
-
-  /** Brings the index up to date. */
+  /** Brings the index up to date, and removes the groups that have no input. */
   void refreshIndex(GroupClassifier classifier) {
-    removeExpiredGroups();
-    int[] groups = listGroups(staleGroups);
     if (cold.isEmpty()) {
-      classifyGroups(table.getResults(groups), classifier);
+      Arrays.stream(listGroups(staleGroups))
+          .filter(group -> !table.isLive(group))
+          .forEach(this::removeGroup);
+      classifyGroups(table.getResults(listGroups(staleGroups)), classifier);
     } else {
-      classifyWithColdInput(groups, classifier);
+      classifyWithColdInput(listGroups(staleGroups), classifier);
     }
     staleGroups.clear();
+    table.compactKeys();
   }
 
   /**

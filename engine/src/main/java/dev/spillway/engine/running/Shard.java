@@ -187,8 +187,6 @@ final class Shard {
         });
     if (log.isEmpty() && cold.isEmpty()) {
       clear();
-    } else if (table != null) {
-      table.removeExpiredGroups();
     }
   }
 
