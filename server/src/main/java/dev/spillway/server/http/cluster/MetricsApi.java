@@ -11,10 +11,13 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -127,12 +130,23 @@ public final class MetricsApi {
   private void writeRegistry(LagTable.TextOutput output) throws IOException, InterruptedException {
     scrapePermits.acquire();
     try {
-      ByteArrayOutputStream text = new ByteArrayOutputStream();
-      writer.write(text, registry.scrape());
-      output.write(text.toString(StandardCharsets.UTF_8));
+      MetricSnapshots snapshots = registry.scrape();
+      // On a virtual thread, the library's BufferedWriter starts small and is copied at nearly
+      // every write, which allocates 18 MB for one response.
+      output.write(CompletableFuture.supplyAsync(() -> formatSnapshots(snapshots)).join());
     } finally {
       scrapePermits.release();
     }
+  }
+
+  private String formatSnapshots(MetricSnapshots snapshots) {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      writer.write(text, snapshots);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toString(StandardCharsets.UTF_8);
   }
 
   private void addTableGauge(
