@@ -63,7 +63,7 @@ The commit was slower in four of them. We suspect that the large results now rea
 
 ## Options that were not built
 
-Only the first two were measured. The other gains are estimates from the steps above.
+[Later work](steps-in-series.md) preallocated the segments. Only the first two were measured. The other gains are estimates from the steps above.
 
 | Option | Gain | Why not |
 |---|---|---|
