@@ -73,7 +73,7 @@ One key group that grew by 50,000 new keys a step:
 | Rounding a sum of doubles without `BigInteger` | 5.4 to 5.8 ms per slide fell to 4.3 to 4.9 |
 | Prefetching the heap entries of a batch | 31 to 36 ms fell to 27 to 30, with a million groups. Measured together with the next row |
 | Prefetching the slots of long keys | None in a view without a heap: 34 to 36 ms became 35 to 38. Removed |
-| Removing a group when it expires, and merging no step of a second twice. Each slide had searched all stale groups, which a replay never clears | Replaying a `HOP` of 7.5 million groups: 4.5 s fell to 2.0. The table above is from before |
+| Removing a group when it expires, and merging no step of a second twice. Each slide had searched all stale groups, which a replay never clears | Replaying a `HOP` of 7.5 million groups: 4.5 s fell to 2.0, and a restart of three nodes with 30 million from 36 s to 10, in one run each. The table above is from before |
 | Keeping the rows of an evicted shard until it changes | A step without input over 4 million evicted groups: 1,384 ms fell to 3 |
 
 ## State beyond the memory
