@@ -12,6 +12,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
@@ -24,6 +25,9 @@ public final class RowChunk {
   /** A read of one row loads whole chunks, so they are smaller than those of other results. */
   private static final int MAX_TARGET_BYTES = 512 << 10;
 
+  /** A slot has an index plus 1 in these bits, and bits of the hash of that key in the others. */
+  private static final int INDEX_MASK = (1 << 20) - 1;
+
   private final byte[] bytes;
 
   /** The start of each key, and then the end of the last one. */
@@ -32,12 +36,17 @@ public final class RowChunk {
   /** The start of each change: a tuple of an offset and a row. */
   private final int[] changeOffsets;
 
+  /** A hash table of the keys. Most searched keys are absent, which then costs one cache miss. */
+  private final int[] slots;
+
   /** A key in the form in which chunks compare it. */
   public static final class Key {
     private final byte[] encoded;
+    private final long hash;
 
     private Key(byte[] encoded) {
       this.encoded = encoded;
+      hash = Bytes.computeHash(encoded, 0, getLength(), 0);
     }
 
     /** {@code text} is a key in the form of {@link dev.spillway.engine.json.RowText}. */
@@ -50,7 +59,6 @@ public final class RowChunk {
     }
 
     public int getKeyGroup(KeyGroups keyGroups) {
-      long hash = Bytes.computeHash(encoded, 0, getLength(), 0);
       return keyGroups.getKeyGroup(keyGroups.getVirtualGroup(hash));
     }
 
@@ -82,6 +90,20 @@ public final class RowChunk {
     for (int index = 0; index < changeOffsets.length; index++) {
       int changeBytes = reader.readBuffer().remaining();
       changeOffsets[index] = length - reader.remaining() - changeBytes;
+    }
+    slots =
+        new int
+            [Integer.highestOneBit(3 * Objects.checkIndex(changeOffsets.length, INDEX_MASK) + 1)];
+    for (int index = 0; index < changeOffsets.length; index++) {
+      int hash =
+          (int)
+              Bytes.computeHash(
+                  bytes, keyOffsets[index], keyOffsets[index + 1] - keyOffsets[index], 0);
+      int slot = hash & (slots.length - 1);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = (hash & ~INDEX_MASK) | (index + 1);
     }
   }
 
@@ -116,7 +138,7 @@ public final class RowChunk {
   }
 
   public long getMemoryBytes() {
-    return bytes.length + 2L * Integer.BYTES * keyOffsets.length;
+    return bytes.length + Integer.BYTES * (2L * keyOffsets.length + slots.length);
   }
 
   public Key getFirstKey() {
@@ -134,21 +156,17 @@ public final class RowChunk {
 
   /** Returns the key's row, no text if the key is deleted, or nothing if it has no change here. */
   public Optional<String> findChange(Key key) {
-    int low = 0;
-    int high = changeOffsets.length - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int order =
-          Arrays.compareUnsigned(
-              key.encoded, 0, key.getLength(), bytes, keyOffsets[middle], keyOffsets[middle + 1]);
-      if (order == 0) {
+    int hash = (int) key.hash;
+    for (int slot = hash & (slots.length - 1);
+        slots[slot] != 0;
+        slot = (slot + 1) & (slots.length - 1)) {
+      int index = (slots[slot] & INDEX_MASK) - 1;
+      if (((slots[slot] ^ hash) & ~INDEX_MASK) == 0
+          && Arrays.equals(
+              key.encoded, 0, key.getLength(), bytes, keyOffsets[index], keyOffsets[index + 1])) {
         ValueVector row = new ValueVector(DataType.STRING, new ByteArena(0), 1);
-        KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[middle]), row, 0);
+        KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), row, 0);
         return Optional.of(row.getString(0));
-      } else if (order < 0) {
-        high = middle - 1;
-      } else {
-        low = middle + 1;
       }
     }
     return Optional.empty();

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds keys in one version of a keyed table. Each key is searched in the latest segment first, by
@@ -38,6 +39,40 @@ final class RowSearch {
   private final Map<Long, List<Cursor>> waitingCursors = new LinkedHashMap<>();
 
   private Map<Long, RowChunk> roundChunks = Map.of();
+
+  /** By key group, one for each segment. They last for a round, so that they pin no chunk. */
+  private final Map<Integer, List<Part>> partsByKeyGroup = new HashMap<>();
+
+  /** One key group of one segment. It asks the shared cache at most once for each chunk. */
+  private final class Part {
+    final List<StateSegment.Chunk> chunks;
+    private final RowCache.@Nullable KeyRange[] ranges;
+    private final @Nullable RowChunk[] contents;
+
+    Part(List<StateSegment.Chunk> chunks) {
+      this.chunks = chunks;
+      ranges = new RowCache.KeyRange[chunks.size()];
+      contents = new RowChunk[chunks.size()];
+    }
+
+    RowCache.@Nullable KeyRange findRange(int index) {
+      if (ranges[index] == null) {
+        RowCache.KeyRange range = cache.findRange(chunks.get(index).chunkId());
+        RowChunk content = range == null ? findContent(index) : null;
+        ranges[index] = content == null ? range : RowCache.KeyRange.of(content);
+      }
+      return ranges[index];
+    }
+
+    @Nullable RowChunk findContent(int index) {
+      if (contents[index] == null) {
+        long chunkId = chunks.get(index).chunkId();
+        RowChunk loaded = roundChunks.get(chunkId);
+        contents[index] = loaded == null ? cache.findChunk(chunkId) : loaded;
+      }
+      return contents[index];
+    }
+  }
 
   /** The position of one key. It can only be in the chunks from {@code low} to {@code high}. */
   private static final class Cursor {
@@ -73,6 +108,7 @@ final class RowSearch {
       keyGroups.set(cursor.keyGroup);
       advance(cursor);
     }
+    partsByKeyGroup.clear();
     if (waitingCursors.isEmpty()) {
       return List.of();
     }
@@ -97,6 +133,7 @@ final class RowSearch {
       Objects.requireNonNullElse(waitingCursors.remove(chunkId), List.<Cursor>of())
           .forEach(this::advance);
     }
+    partsByKeyGroup.clear();
     roundChunks = Map.of();
     return listNextChunkIds();
   }
@@ -106,21 +143,30 @@ final class RowSearch {
   }
 
   private void advance(Cursor cursor) {
-    while (cursor.low <= cursor.high || startEarlierSegment(cursor)) {
+    List<Part> parts =
+        partsByKeyGroup.computeIfAbsent(
+            cursor.keyGroup,
+            group ->
+                segments.stream()
+                    .map(segment -> new Part(segment.chunksByGroup().get(group)))
+                    .toList());
+    while (cursor.low <= cursor.high || startEarlierSegment(cursor, parts)) {
+      Part part = parts.get(cursor.segmentIndex);
       int middle = (cursor.low + cursor.high) >>> 1;
-      long chunkId = getChunks(cursor).get(middle).chunkId();
-      RowCache.KeyRange range = cache.findRange(chunkId);
-      if (range != null && skipChunk(cursor, range, middle)) {
-        continue;
-      }
-      RowChunk chunk = roundChunks.isEmpty() ? null : roundChunks.get(chunkId);
-      chunk = chunk == null ? cache.findChunk(chunkId) : chunk;
+      // The only chunk that can have the key needs no comparison, if it is in memory.
+      RowChunk chunk = cursor.low == cursor.high ? part.findContent(middle) : null;
       if (chunk == null) {
-        waitingCursors.computeIfAbsent(chunkId, _ -> new ArrayList<>()).add(cursor);
-        return;
+        RowCache.KeyRange range = part.findRange(middle);
+        if (range != null && skipChunk(cursor, range, middle)) {
+          continue;
+        }
+        chunk = range == null ? null : part.findContent(middle);
       }
-      if (range == null && skipChunk(cursor, RowCache.KeyRange.of(chunk), middle)) {
-        continue;
+      if (chunk == null) {
+        waitingCursors
+            .computeIfAbsent(part.chunks.get(middle).chunkId(), _ -> new ArrayList<>())
+            .add(cursor);
+        return;
       }
       Optional<String> change = chunk.findChange(cursor.key);
       if (change.isPresent()) {
@@ -144,18 +190,14 @@ final class RowSearch {
     return true;
   }
 
-  private boolean startEarlierSegment(Cursor cursor) {
+  private static boolean startEarlierSegment(Cursor cursor, List<Part> parts) {
     while (--cursor.segmentIndex >= 0) {
       cursor.low = 0;
-      cursor.high = getChunks(cursor).size() - 1;
+      cursor.high = parts.get(cursor.segmentIndex).chunks.size() - 1;
       if (cursor.high >= 0) {
         return true;
       }
     }
     return false;
-  }
-
-  private List<StateSegment.Chunk> getChunks(Cursor cursor) {
-    return segments.get(cursor.segmentIndex).chunksByGroup().get(cursor.keyGroup);
   }
 }

@@ -9,7 +9,8 @@ import java.util.zip.CRC32C;
 /**
  * What a node reads from the Kafka batch of a client that encodes its retries again.
  *
- * @param checksum covers the values alone, without create times and compression
+ * @param checksum covers the values, and the keys of tombstones, without create times and
+ *     compression
  * @param nullKeyCount the number of records without a key
  */
 public record RecordValues(int checksum, int nullKeyCount) {
@@ -21,6 +22,7 @@ public record RecordValues(int checksum, int nullKeyCount) {
     ByteArena arena = new ByteArena(0);
     RecordBatchReader reader = new RecordBatchReader(arena, MAX_BYTES);
     try {
+      reader.enableKeys();
       reader.read(batch, recordCount, 0, recordCount);
     } catch (DataException e) {
       return Optional.empty();
@@ -28,6 +30,7 @@ public record RecordValues(int checksum, int nullKeyCount) {
     CRC32C checksum = new CRC32C();
     for (int index = 0; index < recordCount; index++) {
       long value = reader.getValue(index);
+      value = value == RecordBatchReader.NULL_VALUE ? reader.getKey(index) : value;
       if (value != RecordBatchReader.NULL_VALUE) {
         checksum.update(arena.getArray(), ByteArena.getOffset(value), ByteArena.getLength(value));
       }

@@ -159,7 +159,7 @@ public final class ChangeDecoder {
       }
       case "t" ->
           throw new DataException(
-              "a Debezium truncate is not applied; drop the table and create it again");
+              "a Debezium truncate is not applied; drop the table, and create it again in a second script");
       default ->
           throw new DataException(
               "expected a Debezium event whose op is \"c\", \"r\", \"u\" or \"d\"; for plain rows set 'format' = 'json'");

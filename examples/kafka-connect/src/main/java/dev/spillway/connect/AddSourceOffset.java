@@ -15,10 +15,11 @@ import org.apache.kafka.connect.transforms.Transformation;
  * commits together with the record.
  *
  * <p>The timestamp becomes a marker, which a node sees without decompressing the batch. The key
- * becomes the 8-byte id of the source partition, which also keeps its records in order. The only
+ * becomes the 8-byte id of the source partition, which also keeps its records in order. The first
  * header has two 8-byte numbers: the offset after the previous record that this task has sent from
  * that partition, or else the position at which it started; and the record's own offset. Three
- * 4-byte numbers follow: the generation, and the record's leader epoch and checksum.
+ * 4-byte numbers follow: the generation, and the record's leader epoch and checksum. A tombstone
+ * has its own key in a second header, because that names the row to delete from a keyed table.
  */
 public final class AddSourceOffset implements Transformation<SourceRecord> {
   /** "SPILLWAY" in ASCII. */
@@ -52,6 +53,11 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
     header.putLong(position.requiredOffset()).putLong(id.offset());
     header.putInt((int) RecordId.getNumber(sourceOffset, "generation"));
     header.putInt(id.leaderEpoch()).putInt((int) id.checksum());
+    ConnectHeaders headers = new ConnectHeaders();
+    headers.addBytes("offsets", header.array());
+    if (record.value() == null && record.key() instanceof byte[] key) {
+      headers.addBytes("key", key);
+    }
     return record.newRecord(
         record.topic(),
         null,
@@ -60,7 +66,7 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
         record.valueSchema(),
         record.value(),
         MARKER_TIMESTAMP,
-        new ConnectHeaders().addBytes("offsets", header.array()));
+        headers);
   }
 
   @Override

@@ -37,6 +37,16 @@ class AddSourceOffsetTest {
     assertThatThrownBy(() -> labelRecord(0)).hasMessageContaining("change a record's topic");
   }
 
+  @Test
+  void tombstoneKeepsItsKeyInAHeader() {
+    byte[] key = {'7'};
+    var offset = start.createSourceOffset(new RecordId(5, 3, 0));
+    var tombstone = new SourceRecord(sourcePartition, offset, "events", null, key, null, null);
+
+    assertThat(transformation.apply(tombstone).headers().lastWithName("key").value())
+        .isEqualTo(key);
+  }
+
   private long[] labelRecord(long offset) {
     var id = new RecordId(offset, 3, Integer.toUnsignedLong(-7));
     SourceRecord record =

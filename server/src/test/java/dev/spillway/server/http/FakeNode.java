@@ -41,6 +41,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -71,6 +72,7 @@ final class FakeNode implements NodeService {
           4, 1, 1, new NodeAddresses(ADDRESS, ADDRESS, ADDRESS), true, false, 0, Member.WARM_STEP);
 
   final List<ProducerBatch> appended = new CopyOnWriteArrayList<>();
+  final Map<String, String> rowsByKey = new ConcurrentHashMap<>();
   final FakeResults results = new FakeResults(INITIAL_CATALOG.findView("sales").orElseThrow().id());
   volatile CompletableFuture<AppendResult> outcome =
       completedFuture(
@@ -227,7 +229,7 @@ final class FakeNode implements NodeService {
 
   @Override
   public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
-    return CompletableFuture.completedFuture(Optional.empty());
+    return completedFuture(Optional.ofNullable(rowsByKey.get(key)));
   }
 
   @Override

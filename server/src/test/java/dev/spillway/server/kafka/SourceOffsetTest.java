@@ -118,6 +118,26 @@ class SourceOffsetTest {
     assertThat(cluster.appends).isEmpty();
   }
 
+  @Test
+  void tombstoneIsStoredWithItsOwnKeyOrWithNone() throws IOException {
+    SimpleRecord first = createRecord(1, 0, 0, "");
+    SimpleRecord second = createRecord(1, 1, 1, "");
+    Header[] headers = {first.headers()[0], new RecordHeader("key", Utils.utf8("7"))};
+
+    assertThat(
+            sendRecords(
+                new SimpleRecord(first.timestamp(), first.key(), null, headers),
+                new SimpleRecord(second.timestamp(), second.key(), null, second.headers())))
+        .isEqualTo(Errors.NONE);
+    assertThat(cluster.appends)
+        .singleElement()
+        .satisfies(
+            append ->
+                assertThat(MemoryRecords.readableRecords(append.batch().batch()).records())
+                    .map(record -> record.hasKey() ? Utils.utf8(record.key()) : null)
+                    .containsExactly("7", null));
+  }
+
   private Errors sendRecords(SimpleRecord... records) throws IOException {
     try (var client = new RawClient(cluster.getPort(0))) {
       client.send(

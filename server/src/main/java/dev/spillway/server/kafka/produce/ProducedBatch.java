@@ -112,7 +112,7 @@ final class ProducedBatch {
     skipBytesField(record); // key
     skipBytesField(record); // value
     int headerCount = ByteUtils.readVarint(record);
-    if (headerCount > 1) {
+    if (headerCount > SourceBatches.MAX_HEADER_COUNT) {
       throw new IOException(
           "a record has "
               + headerCount

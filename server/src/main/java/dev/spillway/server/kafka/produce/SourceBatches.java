@@ -23,11 +23,14 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * partition. That class describes the format.
  */
 final class SourceBatches {
+  /** The offsets, and the key of a tombstone. */
+  static final int MAX_HEADER_COUNT = 2;
+
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
 
   private static final int HEADER_BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
 
-  private record CopiedRecord(long sourceId, SourceRange range, SimpleRecord data) {}
+  private record CopiedRecord(SourceRange range, SimpleRecord data) {}
 
   private SourceBatches() {}
 
@@ -43,8 +46,8 @@ final class SourceBatches {
   static List<ProducerBatch> splitBySource(int tableId, int partition, ProducedBatch batch) {
     Map<Long, List<CopiedRecord>> recordsBySource = new LinkedHashMap<>();
     for (SimpleRecord data : batch.readRecords()) {
-      CopiedRecord record = parseRecord(data);
-      var records = recordsBySource.computeIfAbsent(record.sourceId(), _ -> new ArrayList<>());
+      CopiedRecord record = new CopiedRecord(parseRange(data), restoreKey(data));
+      var records = recordsBySource.computeIfAbsent(parseSourceId(data), _ -> new ArrayList<>());
       SourceRange range = record.range();
       if (!records.isEmpty()
           && range.requiredOffset() != records.getLast().range().end().endOffset()) {
@@ -55,8 +58,8 @@ final class SourceBatches {
       records.add(record);
     }
     Request.checkEntryCount(recordsBySource.size());
-    return recordsBySource.values().stream()
-        .map(records -> encodeBatch(tableId, partition, records))
+    return recordsBySource.entrySet().stream()
+        .map(source -> encodeBatch(tableId, partition, source.getKey(), source.getValue()))
         .toList();
   }
 
@@ -65,20 +68,38 @@ final class SourceBatches {
     List<CopiedRecord> records =
         new ProducedBatch(batch.batch())
             .readRecords().stream()
-                .map(SourceBatches::parseRecord)
+                .map(data -> new CopiedRecord(parseRange(data), data))
                 .filter(record -> record.range().firstOffset() >= sourceOffset)
                 .toList();
-    return encodeBatch(batch.tableId(), batch.partition(), records);
+    return encodeBatch(batch.tableId(), batch.partition(), batch.key().producerId(), records);
   }
 
-  private static CopiedRecord parseRecord(SimpleRecord data) {
-    ByteBuffer key = data.key();
+  /** Gives a tombstone its own key, or none. The source's id would name another row to delete. */
+  private static SimpleRecord restoreKey(SimpleRecord data) {
     Header[] headers = data.headers();
-    byte[] value = headers.length == 1 ? headers[0].value() : null;
-    if (key != null
-        && key.remaining() == Long.BYTES
-        && value != null
-        && value.length == HEADER_BYTES) {
+    return data.value() != null
+        ? data
+        : new SimpleRecord(
+            data.timestamp(),
+            headers.length > 1 ? headers[1].value() : null,
+            null,
+            new Header[] {headers[0]});
+  }
+
+  private static long parseSourceId(SimpleRecord data) {
+    ByteBuffer key = data.key();
+    if (key == null || key.remaining() != Long.BYTES) {
+      throw createFormatException();
+    }
+    return key.getLong(key.position());
+  }
+
+  private static SourceRange parseRange(SimpleRecord data) {
+    Header[] headers = data.headers();
+    boolean hasExpectedHeaders =
+        headers.length == 1 || (headers.length == MAX_HEADER_COUNT && data.value() == null);
+    byte[] value = hasExpectedHeaders ? headers[0].value() : null;
+    if (value != null && value.length == HEADER_BYTES) {
       ByteBuffer header = ByteBuffer.wrap(value);
       long requiredOffset = header.getLong();
       long offset = header.getLong();
@@ -90,17 +111,21 @@ final class SourceBatches {
           && requiredOffset <= offset
           && offset < Long.MAX_VALUE
           && generation >= 0) {
-        var range = new SourceRange(requiredOffset, offset, end);
-        return new CopiedRecord(key.getLong(key.position()), range, data);
+        return new SourceRange(requiredOffset, offset, end);
       }
     }
-    throw Errors.INVALID_RECORD.exception(
+    throw createFormatException();
+  }
+
+  private static ApiException createFormatException() {
+    return Errors.INVALID_RECORD.exception(
         "a record has no valid source offset: spillway-connect.jar must be of this release,"
             + " AddSourceOffset must be the last transformation of every record, and key.converter"
             + " and header.converter must be ByteArrayConverter");
   }
 
-  private static ProducerBatch encodeBatch(int tableId, int partition, List<CopiedRecord> records) {
+  private static ProducerBatch encodeBatch(
+      int tableId, int partition, long sourceId, List<CopiedRecord> records) {
     SourceRange first = records.getFirst().range();
     var range =
         new SourceRange(
@@ -113,7 +138,7 @@ final class SourceBatches {
     ProducedBatch.checkSize(records.size(), encoded.remaining());
     // The encoder's buffer has the size of the uncompressed records.
     ByteBuffer batch = ByteBuffer.allocate(encoded.remaining()).put(encoded).flip();
-    ProducerKey key = ProducerKey.forSource(records.getFirst().sourceId(), range);
+    ProducerKey key = ProducerKey.forSource(sourceId, range);
     return new ProducerBatch(tableId, partition, key, records.size(), 0, batch);
   }
 }

@@ -75,6 +75,36 @@ class KafkaConnectIT {
   }
 
   @Test
+  void copiedTombstoneDeletesItsRow() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .withNodes(1)
+                .withSql("CREATE TABLE " + TABLE + " (id INT PRIMARY KEY NOT ENFORCED)")
+                .withOptions("--max-workers", "0")
+                .start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      try (var producer = EventTable.createProducer(broker, Map.of())) {
+        producer.send(new ProducerRecord<>(TABLE, 0, "1", "{\"id\":1}")).get();
+        producer.send(new ProducerRecord<>(TABLE, 0, "1", null)).get();
+        producer.send(new ProducerRecord<>(TABLE, 0, "2", "{\"id\":2}")).get();
+      }
+      String path = "/v1/tables/" + TABLE + "/rows?key.id=";
+
+      try (ClientProcess _ =
+          ClientProcess.start(
+              directory, configureConnect(broker, cluster, ports.getPort(2)), List.of())) {
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .until(() -> cluster.send(cluster.createRequest(0, path + 2)).statusCode() == 200);
+      }
+      assertThat(cluster.sendWithRetries(cluster.createRequest(0, path + 1)).body())
+          .contains("unknown_row");
+    }
+  }
+
+  @Test
   void crashRepeatsNothing() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
