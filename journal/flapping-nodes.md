@@ -124,6 +124,8 @@ One run on the reference cluster had little steal time, and so shows no gain. It
 - A node went from 10% to 55% steal time at once, and had no partitions only 1.1 s later. Late input and late timers each needed their own 300 ms, and now share them.
 - Relapses before the burst kept a node with 15 to 20% at step 1 for 40 s. That is unchanged: the run's best windows were those with two nodes spared.
 
+A second run, at `f08c01df` with up to 26% steal time, had 15 step changes in its burst. In one exchange a node with 26% got all its work at once, and lost it again 0.3 s later.
+
 ## Overload
 
 At 10 million events/s, nodes 1 and 5 saturated and lost all their work. Then nodes 0, 7, 3 and 4 did, in turns with them, and only 7.7 million were accepted.

@@ -90,3 +90,22 @@ benchmarks/run --round-trip-ms 2 --producers 50 --base-rate 35000 --warm-up 10 -
 The last two rows are a cost. A batch behind one that is still in flight on the stalled node cannot be sent, and by the client's source its sender thread then polls without a pause until the request timeout.
 Here 50 producers share six cores with the subscribers. We did not confirm that with a profile. Batches that are already on the stalled node wait for `request.timeout.ms` in any design.
 We kept the recommended 1,000: acknowledgements take up to 490 ms at the onset on busy machines, and a timeout then repeats five batches.
+
+### Four later changes
+
+The table above announced only silent nodes. Four changes followed: announcing slow nodes too, [moving a silent leader's work sooner](leadership.md#the-work-of-a-silent-leader),
+one detector for late input and late timers, and [the limit on the hedge timeout](chunk-hedging.md#a-replica-that-slows-down-gradually).
+`bbba412e` ran without and with them, with `--fault 20:stall:leader:5,28:half-cpu:follower:5`. All runs were exact.
+
+| | Without | With |
+|---|---|---|
+| The machine's wait for its host, CPU-seconds | 13 / 81 / 33 | 113 / 72 / 12 |
+| Burst p99, ms | 825 / 1,573 / 633 | 3,441 / 823 / 605 |
+| The stall's window | 419 / 1,275 / 562 | 2,128 / 502 / 533 |
+| Events sent again | 49,534 / 72,647 / 76,274 | 174,655 / 117,431 / 107,358 |
+
+**No gain is shown, and more events are sent again.** The delay follows the host, and the run with 3,441 ms was over a second late before its first fault. Half a CPU does not saturate a node at this rate,
+so these runs lack the case for which slow nodes are announced. If runs on separate machines show no gain either, revert `a80fb977`.
+
+In the four runs with the least wait, the stall's window spent 145 to 200 ms before its closing entry, of which 80 are the election timeout. The rest is an election on cold code and busy cores, which we did not profile.
+Recomputing the old leader's input then took 90 to 200 ms, and the result's commit 35 to 110.
