@@ -16,7 +16,10 @@ final class ArrivalRate {
 
   private static final double RISE_DEVIATIONS = 3;
 
-  /** Each 40 ms of a rise must exceed the baseline by this factor. */
+  /** A rise by this factor is a step, which needs less time to be told from noise. */
+  private static final double STEP_FACTOR = 6;
+
+  /** Each third of a rise must exceed the baseline by this factor. */
   private static final double SUSTAINED_FACTOR = 1.1;
 
   private static final int SAMPLE_COUNT = 150;
@@ -88,18 +91,34 @@ final class ArrivalRate {
     return getMedian(getRates(0, 5, SAMPLES_PER_BUCKET));
   }
 
-  /** Returns the current rise, if it has lasted about 100 ms and exceeds the baseline's noise. */
+  /**
+   * Returns the current rise, if it exceeds the baseline's noise and has lasted about 100 ms, or 50
+   * ms in the case of a step.
+   */
   @Nullable Rise detectRise() {
-    double[] rates = getRates(0, 3, 2);
+    Rise step = detectRise(1, STEP_FACTOR);
+    return step != null && step.rate() > 2 * getHighestEarlierRate()
+        ? step
+        : detectRise(2, RISE_FACTOR);
+  }
+
+  /** Judges the latest three buckets of {@code samplesPerBucket} samples. */
+  private @Nullable Rise detectRise(int samplesPerBucket, double minFactor) {
+    double[] rates = getRates(0, 3, samplesPerBucket);
     double rate = getMedian(rates);
     double lowestRate = rates[0];
     if (baseline == 0
-        || rate < RISE_FACTOR * baseline + RISE_DEVIATIONS * deviation
+        || rate < minFactor * baseline + RISE_DEVIATIONS * deviation
         || lowestRate < SUSTAINED_FACTOR * baseline) {
       return null;
     }
     double slope = (rate - getMedian(getRates(6, 3, 2))) / (6 * SAMPLE_SECONDS);
     return new Rise(baseline, rate, Math.max(0, slope));
+  }
+
+  /** Producers that send large batches cause short peaks all the time. */
+  private double getHighestEarlierRate() {
+    return Arrays.stream(getRates(6, SAMPLE_COUNT - 6, 1)).max().orElseThrow();
   }
 
   private void addSample(double recordCount) {

@@ -63,9 +63,9 @@ class ScalerTest {
   }
 
   @Test
-  void launchesForAStepWithinOneHundredMilliseconds() {
+  void launchesForAStepWithinSeventyMilliseconds() {
     fixture.runLoad(NORMAL_RATE, 10_500);
-    fixture.runLoad(PEAK_RATE, 105);
+    fixture.runLoad(PEAK_RATE, 70);
     assertThat(launchMillis).hasSizeGreaterThanOrEqualTo(9);
     fixture.runLoad(PEAK_RATE, 5_000);
     assertThat(fixture.getWorstDelayMillis()).isLessThan(500);
