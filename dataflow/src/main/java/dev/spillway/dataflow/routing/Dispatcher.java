@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.batch.BatchRange;
@@ -23,9 +23,6 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
-  /** After this overrun a task runs again, whatever the hedge budget says. */
-  private static final long RETRY_OVERRUN_NANOS = SECOND;
-
   /** An executor is kept free this long for an older job whose input is being read. */
   private static final long READ_RESERVATION_NANOS = 10 * MILLISECOND;
 
@@ -37,6 +34,7 @@ final class Dispatcher {
   final ExecutorSelector selector;
   final ResidentReservations reservations;
   final PoolAssignments assignments;
+  final StragglerMonitor stragglers;
   final PoisonIsolator poison;
 
   private final ClusterView cluster;
@@ -45,7 +43,6 @@ final class Dispatcher {
   private final ExecutorPool pool;
   private final WorkerBorrower borrower;
   private final RouterMetrics metrics;
-  private final HedgePolicy hedges = new HedgePolicy();
   private boolean isDispatchScheduled;
 
   /** Whether an earlier job of this dispatch waits for an executor that is busy. */
@@ -70,7 +67,8 @@ final class Dispatcher {
     borrower = new WorkerBorrower(pool);
     selector = new ExecutorSelector(pool, reservations, assignments, borrower);
     jobs = new JobQueue(clock, this::scheduleDispatch);
-    poison = new PoisonIsolator(cluster, residents, metrics, task -> enqueue(task, false));
+    stragglers = new StragglerMonitor(cluster, pool, jobs, selector, metrics);
+    poison = new PoisonIsolator(cluster, residents, metrics, Dispatcher::enqueue);
   }
 
   /** Dispatches after the current main loop task, so that one entry's chunks are cut together. */
@@ -81,33 +79,12 @@ final class Dispatcher {
     }
   }
 
-  /** Hedges or retries late attempts, and follows up on poison marks. */
-  void checkDeadlines(boolean isHedgingAllowed) {
-    long nowNanos = clock.getMonotonicNanos();
-    for (RemoteExecutor executor : pool.getExecutors()) {
-      for (Attempt attempt : executor.attempts) {
-        if (!attempt.isReplaced && attempt.task.isOpen()) {
-          checkDeadline(executor, attempt, isHedgingAllowed, nowNanos);
-        }
-      }
-    }
-    poison.checkPendingExits(nowNanos);
-    poison.checkPendingMarks(nowNanos);
-    scheduleDispatch();
-  }
-
-  /** Returns whether a result is waiting, or is about to wait, for a running task. */
-  boolean hasUrgentJob() {
-    List<Ledger> ledgers = jobs.getLedgers();
-    return !ledgers.isEmpty() && HedgePolicy.isUrgent(ledgers.getFirst(), cluster.getTimeMillis());
-  }
-
   /** Throws {@link FormatException} unless {@code result} matches the executor's current task. */
   void validateResult(RemoteExecutor executor, TaskCompleted result) {
     Attempt attempt = executor.getCurrentAttempt(result.taskId());
     Task task = attempt.task;
     if (!isDeclined(attempt, result)) {
-      cluster.validatePartial(task.ledger.plan, result.partial(), task.recordCount);
+      cluster.validatePartial(task.tracker.plan, result.partial(), task.recordCount);
     }
   }
 
@@ -128,25 +105,25 @@ final class Dispatcher {
     executor.finishAttempt(result, nowNanos);
     task.runningAttemptCount--;
     if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
-      task.ledger.confirmCounts();
+      task.tracker.confirmCounts();
     }
     boolean isDeclined = isDeclined(attempt, result);
     if (isDeclined && task.isOpen()) {
       handleDecline(attempt, result, nowNanos);
     }
-    boolean isAccepted = !isDeclined && task.ledger.cover(task);
+    boolean isAccepted = !isDeclined && task.tracker.cover(task);
     metrics.recordAttempt(executor, attempt, isAccepted, result.times().costNanos(), busyNanos);
     scheduleDispatch();
     if (isAccepted) {
-      PlanStall stall = task.ledger.plan.getStall();
+      PlanStall stall = task.tracker.plan.getStall();
       if (stall != null && stall.allowsTask(task)) {
-        task.ledger.plan.endStall();
+        task.tracker.plan.endStall();
       }
-      hedges.recordCompletedWork(attempt.expectedNanos);
-      task.ledger.plan.partialSizes.recordPartial(
+      stragglers.recordCompletedWork(attempt.expectedNanos);
+      task.tracker.plan.partialSizes.recordPartial(
           task.recordCount, result.partial().remaining(), attempt.maxPartialBytes);
       reportIfLate(executor, task, busyNanos, nowNanos);
-      task.ledger.listener.onPartial(result.partial());
+      task.tracker.listener.onPartial(result.partial());
     }
   }
 
@@ -154,7 +131,7 @@ final class Dispatcher {
   private void handleDecline(Attempt attempt, TaskCompleted result, long nowNanos) {
     Task task = attempt.task;
     if (result.abortedStepCount() == 0) {
-      task.ledger.plan.partialSizes.recordDecline(task.ledger.getPlausibleRecordCount(task));
+      task.tracker.plan.partialSizes.recordDecline(task.tracker.getPlausibleRecordCount(task));
     }
     if (task.recordCount > 1) {
       split(task, OVERSIZED_PIECE_COUNT);
@@ -162,7 +139,7 @@ final class Dispatcher {
       poison.handleOversizedRecord(task, result.oversizedViewIds(), nowNanos);
     } else if (!task.isLarge) {
       task.isLarge = true;
-      enqueue(task, false);
+      enqueue(task);
     }
   }
 
@@ -177,7 +154,7 @@ final class Dispatcher {
       Task task = attempt.task;
       task.runningAttemptCount--;
       if (task.isOpen()) {
-        task.ledger.listener.onExecutorLost();
+        task.tracker.listener.onExecutorLost();
       }
       // The listener may have cancelled the job.
       if (task.isOpen()) {
@@ -185,7 +162,7 @@ final class Dispatcher {
         if (isCurrent) {
           poison.handleFailure(executor, attempt, report, clock.getMonotonicNanos());
         } else {
-          enqueue(task, false);
+          enqueue(task);
         }
       }
       isCurrent = false;
@@ -195,7 +172,7 @@ final class Dispatcher {
   }
 
   private static void recordCost(RemoteExecutor executor, Attempt attempt, TaskCompleted result) {
-    RoutedPlan plan = attempt.task.ledger.plan;
+    RoutedPlan plan = attempt.task.tracker.plan;
     // A cold worker would inflate the estimate, and with it the number of launches.
     if (result.times().costNanos() == 0
         || ((executor.isCold() || executor.role == ExecutorRole.BORROWED) && !plan.isSlow())) {
@@ -212,58 +189,14 @@ final class Dispatcher {
     }
   }
 
-  private void checkDeadline(
-      RemoteExecutor executor, Attempt attempt, boolean isHedgingAllowed, long nowNanos) {
-    Attempt current = executor.attempts.getFirst();
-    if (executor.getOverrunNanos(nowNanos) > RETRY_OVERRUN_NANOS
-        || (current.isSlow && !attempt.equals(current))) {
-      attempt.isReplaced = true;
-      metrics.retries.inc();
-      enqueue(attempt.task, false);
-    } else if (isHedgingAllowed
-        && !attempt.isSlow
-        && !attempt.isLarge()
-        && !attempt.task.ledger.plan.isSlow()
-        && !attempt.task.isQueued
-        && hedges.tryHedge(
-            attempt.task,
-            executor.predictResultNanos(attempt, nowNanos),
-            () ->
-                selector.predictCopyNanos(
-                    attempt.task, estimateWaitingNanos(attempt.task.ledger), nowNanos),
-            cluster.getTimeMillis())) {
-      attempt.isReplaced = true;
-      enqueue(attempt.task, true);
-    }
-  }
-
-  /** Returns the cost of the input that waits for an executor and is due with {@code ledger}. */
-  private long estimateWaitingNanos(Ledger ledger) {
-    long nanos = 0;
-    for (Ledger other : jobs.getLedgers()) {
-      if (other.endMillis <= ledger.endMillis && other.plan.equals(ledger.plan)) {
-        nanos += other.estimateWaitingNanos();
-      }
-    }
-    return nanos;
-  }
-
-  private void enqueue(Task task, boolean isHedge) {
-    task.isHedge = isHedge;
-    if (task.isOpen() && !task.isQueued) {
-      task.isQueued = true;
-      if (task.totalAttemptCount > 0 || task.isIsolated) {
-        task.ledger.queuedTasks.addFirst(task);
-      } else {
-        task.ledger.queuedTasks.addLast(task);
-      }
-    }
+  private static void enqueue(Task task) {
+    task.tracker.enqueueTask(task, /* isHedge= */ false);
   }
 
   private void split(Task task, int pieceCount) {
-    for (Task piece : task.ledger.splitTask(task, pieceCount).reversed()) {
+    for (Task piece : task.tracker.splitTask(task, pieceCount).reversed()) {
       piece.isQueued = true;
-      task.ledger.queuedTasks.addFirst(piece);
+      task.tracker.queuedTasks.addFirst(piece);
     }
   }
 
@@ -274,23 +207,23 @@ final class Dispatcher {
     isEarlierJobWaiting = false;
     int reservedCount = 0;
     int readAheadCount = pool.getExecutors().size();
-    for (Ledger ledger : jobs.listInDispatchOrder()) {
-      PlanStall stall = ledger.plan.getStall();
-      if (stall != null && (stall.isPaused() || ledger.plan.isBlocked())) {
+    for (TaskTracker tracker : jobs.listInDispatchOrder()) {
+      PlanStall stall = tracker.plan.getStall();
+      if (stall != null && (stall.isPaused() || tracker.plan.isBlocked())) {
         sendBlockingTask(stall, nowNanos);
         continue;
       }
-      if (reservedCount == 0 || selector.getAvailableCount(ledger.plan, nowNanos) > reservedCount) {
-        sendQueuedTasks(ledger, nowNanos);
-        cutTasks(ledger, reservedCount, nowNanos);
+      if (reservedCount == 0 || selector.getAvailableCount(tracker.plan, nowNanos) > reservedCount) {
+        sendQueuedTasks(tracker, nowNanos);
+        cutTasks(tracker, reservedCount, nowNanos);
       }
-      isEarlierJobWaiting |= waitsForExecutor(ledger) && !ledger.plan.isSlow();
-      if (ledger.isClosed()) {
-        readAhead(ledger, readAheadCount, nowNanos);
-        readAheadCount -= ledger.getWaitingTaskCount();
+      isEarlierJobWaiting |= waitsForExecutor(tracker) && !tracker.plan.isSlow();
+      if (tracker.isClosed()) {
+        readAhead(tracker, readAheadCount, nowNanos);
+        readAheadCount -= tracker.getWaitingTaskCount();
       }
-      if (nowNanos - ledger.lastLoadNanos < READ_RESERVATION_NANOS) {
-        reservedCount += ledger.loadingTaskCount;
+      if (nowNanos - tracker.lastLoadNanos < READ_RESERVATION_NANOS) {
+        reservedCount += tracker.loadingTaskCount;
       }
     }
     requestLeases(nowNanos);
@@ -302,29 +235,29 @@ final class Dispatcher {
       RemoteExecutor executor =
           selector.selectExecutor(task, false, cluster.getTimeMillis(), nowNanos);
       if (executor != null) {
-        task.ledger.queuedTasks.remove(task);
+        task.tracker.queuedTasks.remove(task);
         task.isQueued = false;
         sendAttempt(executor, task, nowNanos);
       }
     }
   }
 
-  private boolean waitsForExecutor(Ledger ledger) {
-    return !ledger.queuedTasks.isEmpty() && !waitsForMemory(ledger.queuedTasks.getFirst());
+  private boolean waitsForExecutor(TaskTracker tracker) {
+    return !tracker.queuedTasks.isEmpty() && !waitsForMemory(tracker.queuedTasks.getFirst());
   }
 
   /** Asks for more executors if tasks remain that none could take. */
   private void requestLeases(long nowNanos) {
     long totalCount = 0;
     long inputMillis = Long.MAX_VALUE;
-    for (Ledger ledger : jobs.getLedgers()) {
-      long taskCount = waitsForExecutor(ledger) ? ledger.queuedTasks.size() : 0;
-      if (canCutTask(ledger) && getNextRecordCount(ledger) > 0) {
-        taskCount += TaskSizing.estimateTaskCount(ledger);
+    for (TaskTracker tracker : jobs.getTrackers()) {
+      long taskCount = waitsForExecutor(tracker) ? tracker.queuedTasks.size() : 0;
+      if (canCutTask(tracker) && getNextRecordCount(tracker) > 0) {
+        taskCount += TaskSizing.estimateTaskCount(tracker);
       }
-      if (taskCount > 0 && !ledger.plan.isSlow() && assignments.canBorrow(ledger.plan)) {
+      if (taskCount > 0 && !tracker.plan.isSlow() && assignments.canBorrow(tracker.plan)) {
         totalCount += taskCount;
-        inputMillis = Math.min(inputMillis, ledger.getOldestWaitingMillis());
+        inputMillis = Math.min(inputMillis, tracker.getOldestWaitingMillis());
       }
     }
     if (totalCount > 0) {
@@ -333,16 +266,16 @@ final class Dispatcher {
   }
 
   /** Cuts and reads input only for available executors, so a backlog stays on disk. */
-  private void cutTasks(Ledger ledger, int reservedCount, long nowNanos) {
-    while (canCutTask(ledger) && ledger.queuedTasks.isEmpty()) {
-      if (selector.getAvailableCount(ledger.plan, nowNanos)
-          <= reservedCount + ledger.loadingTaskCount) {
+  private void cutTasks(TaskTracker tracker, int reservedCount, long nowNanos) {
+    while (canCutTask(tracker) && tracker.queuedTasks.isEmpty()) {
+      if (selector.getAvailableCount(tracker.plan, nowNanos)
+          <= reservedCount + tracker.loadingTaskCount) {
         return;
       }
-      if (!cutTask(ledger, nowNanos)) {
+      if (!cutTask(tracker, nowNanos)) {
         return;
       }
-      sendQueuedTasks(ledger, nowNanos);
+      sendQueuedTasks(tracker, nowNanos);
     }
   }
 
@@ -350,31 +283,31 @@ final class Dispatcher {
    * Keeps up to {@code taskCount} tasks of a closed slice ready. After a failover their input comes
    * from other nodes, and newer input would take each executor that becomes free during a read.
    */
-  private void readAhead(Ledger ledger, int taskCount, long nowNanos) {
-    while (canCutTask(ledger) && ledger.getWaitingTaskCount() < taskCount) {
+  private void readAhead(TaskTracker tracker, int taskCount, long nowNanos) {
+    while (canCutTask(tracker) && tracker.getWaitingTaskCount() < taskCount) {
       // A closed slice never waits for input, so each call cuts a task.
-      cutTask(ledger, nowNanos);
+      cutTask(tracker, nowNanos);
     }
   }
 
-  private static boolean canCutTask(Ledger ledger) {
-    return ledger.getUncutRecordCount() > 0 && ledger.listener.canAcceptPartials();
+  private static boolean canCutTask(TaskTracker tracker) {
+    return tracker.getUncutRecordCount() > 0 && tracker.listener.canAcceptPartials();
   }
 
   /** Returns false if the input should wait until it fills a task. */
-  private boolean cutTask(Ledger ledger, long nowNanos) {
-    long recordCount = getNextRecordCount(ledger);
+  private boolean cutTask(TaskTracker tracker, long nowNanos) {
+    long recordCount = getNextRecordCount(tracker);
     if (recordCount > 0) {
-      ledger.loadingTaskCount++;
-      ledger.lastLoadNanos = nowNanos;
-      loadInput(ledger.cutTask(recordCount));
+      tracker.loadingTaskCount++;
+      tracker.lastLoadNanos = nowNanos;
+      loadInput(tracker.cutTask(recordCount));
     }
     return recordCount > 0;
   }
 
-  private long getNextRecordCount(Ledger ledger) {
+  private long getNextRecordCount(TaskTracker tracker) {
     return TaskSizing.getNextRecordCount(
-        ledger, cluster.getTimeMillis(), Math.max(1, pool.getExecutors().size()));
+        tracker, cluster.getTimeMillis(), Math.max(1, pool.getExecutors().size()));
   }
 
   private void loadInput(Task task) {
@@ -392,8 +325,8 @@ final class Dispatcher {
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
-                    task.ledger.loadingTaskCount--;
-                    enqueue(task, false);
+                    task.tracker.loadingTaskCount--;
+                    enqueue(task);
                     scheduleDispatch();
                   } else {
                     // The chunk is gone because another node has finished its windows, and the
@@ -403,10 +336,10 @@ final class Dispatcher {
                 });
   }
 
-  private void sendQueuedTasks(Ledger ledger, long nowNanos) {
+  private void sendQueuedTasks(TaskTracker tracker, long nowNanos) {
     List<Task> skippedTasks = new ArrayList<>();
-    while (!ledger.queuedTasks.isEmpty()) {
-      Task task = ledger.queuedTasks.removeFirst();
+    while (!tracker.queuedTasks.isEmpty()) {
+      Task task = tracker.queuedTasks.removeFirst();
       task.isQueued = false;
       if (task.isOpen() && TaskSizing.isOversized(task)) {
         split(task, OVERSIZED_PIECE_COUNT);
@@ -424,7 +357,7 @@ final class Dispatcher {
           int pieceCount = executor.hasRunTask() ? 1 : TaskSizing.getColdPieceCount(task);
           if (executor.isCold() && pieceCount > 1) {
             split(task, pieceCount);
-            task = task.ledger.queuedTasks.removeFirst();
+            task = task.tracker.queuedTasks.removeFirst();
             task.isQueued = false;
           }
           sendAttempt(executor, task, nowNanos);
@@ -439,7 +372,7 @@ final class Dispatcher {
         }
       }
     }
-    skippedTasks.reversed().forEach(ledger.queuedTasks::addFirst);
+    skippedTasks.reversed().forEach(tracker.queuedTasks::addFirst);
   }
 
   /**
@@ -449,7 +382,7 @@ final class Dispatcher {
    */
   private boolean waitsForMemory(Task task) {
     boolean isRunning = task.runningAttemptCount > 0;
-    return (!isRunning && !task.ledger.listener.canAcceptPartials())
+    return (!isRunning && !task.tracker.listener.canAcceptPartials())
         || (task.isLarge && countLargeAttempts() > (isRunning ? 1 : 0));
   }
 
@@ -461,7 +394,7 @@ final class Dispatcher {
   }
 
   private void sendAttempt(RemoteExecutor executor, Task task, long nowNanos) {
-    RoutedPlan plan = task.ledger.plan;
+    RoutedPlan plan = task.tracker.plan;
     List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
     for (RecordRange range : task.ranges) {
       range.resolve(cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()), ranges);
@@ -486,19 +419,19 @@ final class Dispatcher {
   }
 
   private void reportIfLate(RemoteExecutor executor, Task task, long busyNanos, long nowNanos) {
-    Ledger ledger = task.ledger;
-    if (ledger.isCovered() && nowNanos - ledger.getCloseNanos() > LATE_JOB_NANOS) {
+    TaskTracker tracker = task.tracker;
+    if (tracker.isCovered() && nowNanos - tracker.getCloseNanos() > LATE_JOB_NANOS) {
       metrics.lateJobs.inc();
-      if (ledger.endMillis == lastLoggedEndMillis) {
+      if (tracker.endMillis == lastLoggedEndMillis) {
         return;
       }
-      lastLoggedEndMillis = ledger.endMillis;
+      lastLoggedEndMillis = tracker.endMillis;
       LOG.info(
           "The slice of table {} that ends at {} was covered {} ms after its close. Last: task {}"
               + " with {} records and {} attempts, which ran {} ms (expected {}) on {}",
-          ledger.plan.plan.table().name(),
-          ledger.endMillis,
-          (nowNanos - ledger.getCloseNanos()) / MILLISECOND,
+          tracker.plan.plan.table().name(),
+          tracker.endMillis,
+          (nowNanos - tracker.getCloseNanos()) / MILLISECOND,
           task.id,
           task.recordCount,
           task.totalAttemptCount,

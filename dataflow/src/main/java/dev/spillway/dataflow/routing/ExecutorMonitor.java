@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 /** Detects plans that the resident executors cannot run. */
 final class ExecutorMonitor {

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.transport.Connection;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.TaskTimes;

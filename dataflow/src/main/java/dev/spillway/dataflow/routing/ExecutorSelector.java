@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
@@ -59,7 +59,7 @@ final class ExecutorSelector {
    */
   @Nullable RemoteExecutor selectExecutor(
       Task task, boolean canQueue, long timeMillis, long nowNanos) {
-    RoutedPlan plan = task.ledger.plan;
+    RoutedPlan plan = task.tracker.plan;
     List<RemoteExecutor> candidates = listCandidates(task, nowNanos);
     long taskNanos = task.estimateNanos();
     double earliestNanos = Double.POSITIVE_INFINITY;
@@ -69,8 +69,8 @@ final class ExecutorSelector {
       cores += 1 / executor.getSlowdown();
     }
     // The other half of the time is for the tasks that follow, and for wrong predictions.
-    double deadlineNanos = (double) (task.ledger.endMillis - timeMillis) * MILLISECOND / 2;
-    double slackNanos = TOLERANCE_NANOS + (double) task.ledger.estimateWaitingNanos() / cores;
+    double deadlineNanos = (double) (task.tracker.endMillis - timeMillis) * MILLISECOND / 2;
+    double slackNanos = TOLERANCE_NANOS + (double) task.tracker.estimateWaitingNanos() / cores;
     boolean canBorrow = borrower.hasWorkerToBorrow(nowNanos);
 
     RemoteExecutor best = null;
@@ -114,7 +114,7 @@ final class ExecutorSelector {
   }
 
   private List<RemoteExecutor> listCandidates(Task task, long nowNanos) {
-    RoutedPlan plan = task.ledger.plan;
+    RoutedPlan plan = task.tracker.plan;
     List<RemoteExecutor> candidates =
         listCandidates(plan, task.getIsolationGroup(), task.totalAttemptCount > 0, nowNanos);
     candidates.removeIf(

@@ -1,6 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Clock;
@@ -211,7 +213,7 @@ final class ExecutorSupervisor {
         attempt.isSlow |= isCallSlow;
         // A worker's first call may initialize the UDF's classes.
         if (isCallSlow && (executor.isResident || executor.hasRunTask())) {
-          attempt.task.ledger.plan.markSlow();
+          attempt.task.tracker.plan.markSlow();
         }
       }
       case LeaseChanged(boolean isGranted, int slowdownPercent) -> {

@@ -11,7 +11,7 @@ import java.util.List;
 final class JobQueue {
   private final Clock clock;
   private final Runnable changeListener;
-  private final List<Ledger> ledgers = new ArrayList<>();
+  private final List<TaskTracker> trackers = new ArrayList<>();
   private long lastTaskId;
 
   /** Creates a queue that calls {@code changeListener} when there may be something to dispatch. */
@@ -20,81 +20,81 @@ final class JobQueue {
     this.changeListener = changeListener;
   }
 
-  List<Ledger> getLedgers() {
-    return Collections.unmodifiableList(ledgers);
+  List<TaskTracker> getTrackers() {
+    return Collections.unmodifiableList(trackers);
   }
 
   /** Returns the jobs of the least served plan first, so that plans share the executors equally. */
-  List<Ledger> listInDispatchOrder() {
-    List<Ledger> ordered = new ArrayList<>(ledgers);
+  List<TaskTracker> listInDispatchOrder() {
+    List<TaskTracker> ordered = new ArrayList<>(trackers);
     ordered.sort(
-        Comparator.comparingDouble((Ledger ledger) -> ledger.plan.recentServiceNanos)
-            .thenComparingLong(ledger -> ledger.endMillis));
+        Comparator.comparingDouble((TaskTracker tracker) -> tracker.plan.recentServiceNanos)
+            .thenComparingLong(tracker -> tracker.endMillis));
     return ordered;
   }
 
   Job openJob(RoutedPlan plan, long endMillis, JobListener listener) {
-    Ledger ledger = new Ledger(plan, endMillis, listener, () -> ++lastTaskId);
-    int index = ledgers.size();
-    while (index > 0 && ledgers.get(index - 1).endMillis > endMillis) {
+    TaskTracker tracker = new TaskTracker(plan, endMillis, listener, () -> ++lastTaskId);
+    int index = trackers.size();
+    while (index > 0 && trackers.get(index - 1).endMillis > endMillis) {
       index--;
     }
-    ledgers.add(index, ledger);
-    return new QueuedJob(ledger);
+    trackers.add(index, tracker);
+    return new QueuedJob(tracker);
   }
 
   /** Removes the covered jobs and tells their listeners, which may open and cancel jobs. */
   void finishCoveredJobs() {
-    for (int index = 0; index < ledgers.size(); index++) {
-      Ledger ledger = ledgers.get(index);
-      if (ledger.isCovered()) {
-        remove(ledger);
-        ledger.listener.onCovered();
+    for (int index = 0; index < trackers.size(); index++) {
+      TaskTracker tracker = trackers.get(index);
+      if (tracker.isCovered()) {
+        remove(tracker);
+        tracker.listener.onCovered();
         index = -1;
       }
     }
   }
 
-  private void remove(Ledger ledger) {
-    if (ledgers.remove(ledger)) {
-      ledger.release();
+  private void remove(TaskTracker tracker) {
+    if (trackers.remove(tracker)) {
+      tracker.release();
     }
   }
 
   private final class QueuedJob implements Job {
-    private final Ledger ledger;
+    private final TaskTracker tracker;
 
-    QueuedJob(Ledger ledger) {
-      this.ledger = ledger;
+    QueuedJob(TaskTracker tracker) {
+      this.tracker = tracker;
     }
 
     @Override
     public void addChunk(InputChunk chunk) {
-      if (ledger.isClosed()) {
+      if (tracker.isClosed()) {
         throw new IllegalStateException("chunk " + chunk.chunkId() + " was added after close");
       }
-      if (!ledger.isCancelled) {
-        ledger.addChunk(new ChunkContent(chunk));
+      if (!tracker.isCancelled) {
+        tracker.addChunk(new ChunkContent(chunk));
         changeListener.run();
       }
     }
 
     @Override
     public void flush() {
-      ledger.requestFlush();
+      tracker.requestFlush();
       changeListener.run();
     }
 
     @Override
     public void close() {
-      ledger.close(clock.getMonotonicNanos());
+      tracker.close(clock.getMonotonicNanos());
       changeListener.run();
     }
 
     @Override
     public void cancel() {
-      ledger.isCancelled = true;
-      remove(ledger);
+      tracker.isCancelled = true;
+      remove(tracker);
     }
   }
 }

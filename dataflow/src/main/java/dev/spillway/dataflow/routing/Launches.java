@@ -1,7 +1,10 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import dev.spillway.dataflow.routing.scaling.HostRotation;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.Command;

@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.engine.TaskLimits;
 import dev.spillway.log.state.Command;
@@ -84,7 +84,7 @@ final class PoisonIsolator {
    * UDF gets measured, and then follows the measurement.
    */
   static int getHangTimeoutMillis(Task task) {
-    long measuredMillis = 2 * task.ledger.plan.getLongestRecordNanos() / MILLISECOND;
+    long measuredMillis = 2 * task.tracker.plan.getLongestRecordNanos() / MILLISECOND;
     return Math.clamp(
         measuredMillis,
         CALL_TIMEOUT_MILLIS << Math.min(MAX_TIMEOUT_DOUBLING_COUNT, task.reportedFailureCount),
@@ -117,19 +117,19 @@ final class PoisonIsolator {
       taskQueue.accept(task);
       return;
     }
-    task.ledger.plan.markSlow();
+    task.tracker.plan.markSlow();
     if (report != null && isStateFailure) {
       recordStall(attempt, formatReason(report.reason()), 0);
     }
     if (task.recordCount > 1) {
-      for (Task piece : task.ledger.splitTask(task, PIECE_COUNT).reversed()) {
+      for (Task piece : task.tracker.splitTask(task, PIECE_COUNT).reversed()) {
         piece.isIsolated = true;
         taskQueue.accept(piece);
       }
       return;
     }
     task.isIsolated = true;
-    task.ledger.plan.suspects.add(task);
+    task.tracker.plan.suspects.add(task);
     if (report == null) {
       // An executor must first outlive a delay that differs each time. Otherwise exits that recur
       // at a fixed time after each start would look like a reproduction.
@@ -150,7 +150,7 @@ final class PoisonIsolator {
 
   private static void recordStall(Attempt attempt, String reason, long graceNanos) {
     Task task = attempt.task;
-    PlanStall stall = task.ledger.plan.getOrStartStall();
+    PlanStall stall = task.tracker.plan.getOrStartStall();
     if (task.recordCount > 1) {
       stall.recordFailure(reason);
     } else {
@@ -176,7 +176,7 @@ final class PoisonIsolator {
 
   /** Handles a task of one record whose state, mostly that of {@code viewIds}, is too large. */
   void handleOversizedRecord(Task task, List<Integer> viewIds, long nowNanos) {
-    task.ledger.listener.onOversizedRecord();
+    task.tracker.listener.onOversizedRecord();
     if (task.isOpen()) {
       String reason =
           "the groups of the record exceed the limit of %d bytes, or of %d bytes in memory"
@@ -238,14 +238,14 @@ final class PoisonIsolator {
   }
 
   private static List<Integer> listMarkedIds(Attempt attempt) {
-    int outputId = attempt.viewId == 0 ? -attempt.task.ledger.plan.getTableId() : attempt.viewId;
+    int outputId = attempt.viewId == 0 ? -attempt.task.tracker.plan.getTableId() : attempt.viewId;
     return attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId);
   }
 
   private static Command.Condemn createMark(Task task, List<Integer> markedIds, String reason) {
     RecordRange record = task.ranges.getFirst();
     return new Command.Condemn(
-        task.ledger.plan.getTableId(),
+        task.tracker.plan.getTableId(),
         record.batch().partition(),
         record.getFirstOffset(),
         formatReason(reason),
@@ -254,12 +254,12 @@ final class PoisonIsolator {
 
   private void markRecord(Task task, List<Integer> markedIds, String reason, long nowNanos) {
     Command.Condemn mark = createMark(task, markedIds, reason);
-    task.ledger.plan.suspects.remove(task);
+    task.tracker.plan.suspects.remove(task);
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
         mark.partition(),
         mark.offset(),
-        task.ledger.plan.plan.table().name(),
+        task.tracker.plan.plan.table().name(),
         task.failureCount);
     metrics.poisonRecords.inc();
     pendingMarks.add(new PendingMark(task, mark));

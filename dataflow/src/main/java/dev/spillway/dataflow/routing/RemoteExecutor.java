@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Connection;
@@ -142,7 +142,7 @@ final class RemoteExecutor {
   boolean isBlocked() {
     Attempt current = attempts.peekFirst();
     return current != null
-        && (current.isIsolated || current.isSlow || current.task.ledger.plan.isSlow());
+        && (current.isIsolated || current.isSlow || current.task.tracker.plan.isSlow());
   }
 
   void recordProgress(long nowNanos) {
@@ -255,7 +255,7 @@ final class RemoteExecutor {
   boolean isStuckInCancelledJob(long nowNanos) {
     Attempt current = attempts.peekFirst();
     return current != null
-        && current.task.ledger.isCancelled
+        && current.task.tracker.isCancelled
         && current.isSlow
         && getBusyNanos(nowNanos) > SECOND;
   }
@@ -334,7 +334,7 @@ final class RemoteExecutor {
     attempt.sendNanos = nowNanos;
     attempt.earliestStartNanos = nowNanos + predictLentNanos(attempt.expectedNanos);
     startWork(message, nowNanos);
-    recordUdfUse(attempt.task.ledger.plan);
+    recordUdfUse(attempt.task.tracker.plan);
     attempts.add(attempt);
   }
 
@@ -356,7 +356,7 @@ final class RemoteExecutor {
   /** Removes the running attempt. */
   void finishAttempt(TaskCompleted result, long nowNanos) {
     Attempt attempt = attempts.removeFirst();
-    hasFinishedSlowCall |= attempt.isSlow && attempt.task.ledger.plan.callsUdf;
+    hasFinishedSlowCall |= attempt.isSlow && attempt.task.tracker.plan.callsUdf;
     predictor.recordResult(
         attempt,
         result.times().elapsedNanos(),

@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Clock;

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 /**
  * The recent time that a task and its result spend between the router and a worker. It is about 2

@@ -1,7 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.PlanSize;

@@ -1,6 +1,10 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import dev.spillway.dataflow.routing.scaling.Scaler;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
@@ -101,7 +105,7 @@ public final class Router implements JobRunner {
   public void start() {
     cluster.followInput(
         (tableId, chunk) ->
-            plans.clusterDemand.addInput(tableId, Ledger.getPlausibleRecordCount(chunk)));
+            plans.clusterDemand.addInput(tableId, TaskTracker.getPlausibleRecordCount(chunk)));
     tick();
   }
 
@@ -187,7 +191,11 @@ public final class Router implements JobRunner {
     long backlogMillis = estimateBacklogMillis(nowNanos);
     boolean canHedge = config.isHedgingEnabled() && pool.getExecutors().size() > 1;
     dispatcher.poison.checkSkippedRecords(plans.getPlans());
-    dispatcher.checkDeadlines(canHedge && !HedgePolicy.isOverloaded(backlogMillis));
+    dispatcher.stragglers.checkAttempts(
+        canHedge && !StragglerMonitor.isOverloaded(backlogMillis), nowNanos);
+    dispatcher.poison.checkPendingExits(nowNanos);
+    dispatcher.poison.checkPendingMarks(nowNanos);
+    dispatcher.scheduleDispatch();
     clusterArrivals.update(nowNanos, plans.clusterDemand.getRecordCount());
     if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
       scale(nowNanos);
@@ -197,7 +205,7 @@ public final class Router implements JobRunner {
         Nanos.toSeconds((double) elapsedNanos) * (workerCount + launches.getPendingCount()));
     metrics.workers.set(workerCount);
     metrics.backlogSeconds.set(backlogMillis / 1e3);
-    boolean isUrgent = canHedge && dispatcher.hasUrgentJob();
+    boolean isUrgent = canHedge && dispatcher.stragglers.hasUrgentJob();
     mainLoop.schedule(isUrgent ? URGENT_TICK_NANOS : ArrivalRate.SAMPLE_NANOS, this::tick);
   }
 
@@ -286,7 +294,7 @@ public final class Router implements JobRunner {
             fleet.getHostCores());
     return workerCores
             >= Math.min(SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.localCores())
-        && !(fleet.isExhausted() && HedgePolicy.isOverloaded(estimateBacklogMillis(nowNanos)));
+        && !(fleet.isExhausted() && StragglerMonitor.isOverloaded(estimateBacklogMillis(nowNanos)));
   }
 
   /** Returns the configured capacity, reduced while the resident executors get less than that. */

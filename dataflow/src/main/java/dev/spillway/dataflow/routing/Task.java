@@ -7,7 +7,7 @@ import java.util.Map;
 /** Record ranges of one job that are computed together, by any number of attempts. */
 final class Task {
   final long id;
-  final Ledger ledger;
+  final TaskTracker tracker;
   final List<RecordRange> ranges;
   final long recordCount;
 
@@ -43,9 +43,9 @@ final class Task {
   /** How long an executor must have been ready before it gets this task. */
   long minExecutorAgeNanos;
 
-  Task(long id, Ledger ledger, List<RecordRange> ranges) {
+  Task(long id, TaskTracker tracker, List<RecordRange> ranges) {
     this.id = id;
-    this.ledger = ledger;
+    this.tracker = tracker;
     this.ranges = ranges;
     long count = 0;
     for (RecordRange range : ranges) {
@@ -56,11 +56,11 @@ final class Task {
 
   /** Returns whether the job still needs this task's partial. */
   boolean isOpen() {
-    return ledger.isOpen(this);
+    return tracker.isOpen(this);
   }
 
   boolean isSuspect() {
-    return isIsolated && ledger.plan.suspects.contains(this);
+    return isIsolated && tracker.plan.suspects.contains(this);
   }
 
   /**
@@ -69,15 +69,15 @@ final class Task {
    */
   boolean waitsForSuspect() {
     return isIsolated
-        && !ledger.plan.suspects.isEmpty()
-        && !ledger.plan.suspects.getFirst().equals(this);
+        && !tracker.plan.suspects.isEmpty()
+        && !tracker.plan.suspects.getFirst().equals(this);
   }
 
   IsolationGroup getIsolationGroup() {
-    return isSuspect() ? IsolationGroup.forSuspects(ledger.plan) : ledger.plan.isolationGroup;
+    return isSuspect() ? IsolationGroup.forSuspects(tracker.plan) : tracker.plan.isolationGroup;
   }
 
   long estimateNanos() {
-    return ledger.plan.estimateNanos(recordCount);
+    return tracker.plan.estimateNanos(recordCount);
   }
 }

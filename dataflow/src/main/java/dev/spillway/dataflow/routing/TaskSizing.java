@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 /**
  * Decides when to cut a task and how large. Messages and wake-ups cost more than small tasks do, so
@@ -26,60 +26,60 @@ final class TaskSizing {
     if (task.recordCount == 1 || task.runningAttemptCount > 0) {
       return false;
     }
-    RoutedPlan plan = task.ledger.plan;
-    long recordCount = task.ledger.getPlausibleRecordCount(task);
+    RoutedPlan plan = task.tracker.plan;
+    long recordCount = task.tracker.getPlausibleRecordCount(task);
     return plan.estimateDivisibleNanos(recordCount) > 2 * FULL_TASK_NANOS
         || recordCount > 2 * plan.partialSizes.getMaxRecordCount();
   }
 
   /** Returns into how many pieces to split {@code task} for a worker whose speed is unknown. */
   static int getColdPieceCount(Task task) {
-    long nanos = task.ledger.plan.estimateNanos(task.ledger.getPlausibleRecordCount(task));
+    long nanos = task.tracker.plan.estimateNanos(task.tracker.getPlausibleRecordCount(task));
     return task.totalAttemptCount > 0
         ? 1
         : (int) Math.min(task.recordCount, Math.min(nanos, FULL_TASK_NANOS) / SMALL_TASK_NANOS);
   }
 
-  /** Returns how many full tasks the uncut input of {@code ledger} would make. */
-  static long estimateTaskCount(Ledger ledger) {
-    return Math.ceilDiv(ledger.plan.estimateNanos(ledger.getUncutRecordCount()), FULL_TASK_NANOS);
+  /** Returns how many full tasks the uncut input of {@code tracker} would make. */
+  static long estimateTaskCount(TaskTracker tracker) {
+    return Math.ceilDiv(tracker.plan.estimateNanos(tracker.getUncutRecordCount()), FULL_TASK_NANOS);
   }
 
   /**
-   * Returns the record count of the next task of {@code ledger}, or 0 to wait for more input.
+   * Returns the record count of the next task of {@code tracker}, or 0 to wait for more input.
    *
    * @param executorCount the executors over which the last input of a slice is spread
    */
-  static long getNextRecordCount(Ledger ledger, long timeMillis, int executorCount) {
-    long recordCount = getRecordCountByTime(ledger, timeMillis, executorCount);
-    long maxRecordCount = ledger.plan.partialSizes.getMaxRecordCount();
-    boolean fillsPartial = ledger.getUncutRecordCount() >= maxRecordCount;
+  static long getNextRecordCount(TaskTracker tracker, long timeMillis, int executorCount) {
+    long recordCount = getRecordCountByTime(tracker, timeMillis, executorCount);
+    long maxRecordCount = tracker.plan.partialSizes.getMaxRecordCount();
+    boolean fillsPartial = tracker.getUncutRecordCount() >= maxRecordCount;
     return recordCount == 0 && fillsPartial
         ? maxRecordCount
         : Math.min(recordCount, maxRecordCount);
   }
 
-  private static long getRecordCountByTime(Ledger ledger, long timeMillis, int executorCount) {
-    long uncutNanos = ledger.plan.estimateNanos(ledger.getUncutRecordCount());
-    long remainingMillis = Math.max(0, ledger.endMillis - timeMillis);
+  private static long getRecordCountByTime(TaskTracker tracker, long timeMillis, int executorCount) {
+    long uncutNanos = tracker.plan.estimateNanos(tracker.getUncutRecordCount());
+    long remainingMillis = Math.max(0, tracker.endMillis - timeMillis);
     long thresholdNanos =
         Math.clamp(
             Math.min(remainingMillis, 1_000) * MILLISECOND / REMAINING_TIME_DIVISOR,
             SMALL_TASK_NANOS,
             FULL_TASK_NANOS);
-    if (ledger.getUncutRecordCount() == 0
-        || (uncutNanos < thresholdNanos && ledger.canWaitForInput())) {
+    if (tracker.getUncutRecordCount() == 0
+        || (uncutNanos < thresholdNanos && tracker.canWaitForInput())) {
       return 0;
     }
     // While later slices wait too, smaller tasks would only cost the node more.
-    long backlogNanos = ledger.plan.estimateNanos(ledger.plan.backlogRecordCount);
+    long backlogNanos = tracker.plan.estimateNanos(tracker.plan.backlogRecordCount);
     long taskNanos =
         Math.clamp(
             Math.max(uncutNanos, backlogNanos) / executorCount, thresholdNanos, FULL_TASK_NANOS);
     // A small remainder joins this task instead of becoming a message of its own.
     if (uncutNanos < taskNanos + taskNanos / 4) {
-      return ledger.getUncutRecordCount();
+      return tracker.getUncutRecordCount();
     }
-    return Math.max(1, (long) (taskNanos / ledger.plan.getNanosPerRecord()));
+    return Math.max(1, (long) (taskNanos / tracker.plan.getNanosPerRecord()));
   }
 }

@@ -1,6 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import dev.spillway.dataflow.routing.scaling.Scaler;
+import dev.spillway.dataflow.routing.scaling.TargetHold;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.log.state.Member;
 import dev.spillway.worker.protocol.ExecutorRole;

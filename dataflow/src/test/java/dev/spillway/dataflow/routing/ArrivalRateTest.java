@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;

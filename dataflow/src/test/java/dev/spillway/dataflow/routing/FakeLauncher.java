@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.ArrayList;
 import java.util.HashSet;

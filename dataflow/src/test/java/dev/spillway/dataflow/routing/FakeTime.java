@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Scheduler;

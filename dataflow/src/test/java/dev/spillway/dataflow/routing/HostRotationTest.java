@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.routing.scaling.HostRotation;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 

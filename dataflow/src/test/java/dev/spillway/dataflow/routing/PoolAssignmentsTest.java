@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.InputChunk;

@@ -1,7 +1,8 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.routing.FakeCluster.OTHER_PLAN;
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;

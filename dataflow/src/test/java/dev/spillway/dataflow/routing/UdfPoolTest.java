@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.FunctionDefinition;

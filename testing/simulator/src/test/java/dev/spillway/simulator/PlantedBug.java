@@ -28,7 +28,7 @@ enum PlantedBug {
 
   /** The router takes the partials of both attempts at a hedged task. */
   PARTIAL_ACCEPTED_TWICE(
-      "dataflow.routing.Ledger",
+      "dataflow.routing.TaskTracker",
       "cover",
       appendToCall("remove", code -> code.pop().iconst_1()),
       "ExactResults"),

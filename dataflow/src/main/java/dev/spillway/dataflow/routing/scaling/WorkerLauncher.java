@@ -1,4 +1,4 @@
-package dev.spillway.dataflow.routing;
+package dev.spillway.dataflow.routing.scaling;
 
 import java.util.List;
 

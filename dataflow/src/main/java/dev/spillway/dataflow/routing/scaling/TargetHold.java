@@ -1,7 +1,7 @@
-package dev.spillway.dataflow.routing;
+package dev.spillway.dataflow.routing.scaling;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.List;
  * Delays each decrease of the worker count. The start of a burst that follows another closely is
  * held longer, so short repeated bursts keep their workers while a long one still ends quickly.
  */
-final class TargetHold {
+public final class TargetHold {
   private static final long HOLD_NANOS = 2_500 * MILLISECOND;
   private static final long EXTENDED_HOLD_NANOS = 9 * SECOND;
 
@@ -33,13 +33,13 @@ final class TargetHold {
 
   private record Target(int workerCount, long expiryNanos) {}
 
-  TargetHold(long nowNanos) {
+  public TargetHold(long nowNanos) {
     lastBurstNanos = nowNanos - EXTENDED_HOLD_NANOS;
     extensionEndNanos = nowNanos;
   }
 
   /** Follows the measured demand. A burst is a demand above {@code localCores}. */
-  void recordDemand(double demandCores, double localCores, long nowNanos) {
+  public void recordDemand(double demandCores, double localCores, long nowNanos) {
     if (demandCores <= localCores) {
       lowestGapCores = Math.min(lowestGapCores, demandCores);
       return;
@@ -56,7 +56,7 @@ final class TargetHold {
     lastBurstNanos = nowNanos;
   }
 
-  void recordTarget(int workerCount, long nowNanos) {
+  public void recordTarget(int workerCount, long nowNanos) {
     long expiryNanos =
         nowNanos + (nowNanos - extensionEndNanos < 0 ? EXTENDED_HOLD_NANOS : HOLD_NANOS);
     targets.removeIf(
@@ -68,7 +68,7 @@ final class TargetHold {
   }
 
   /** Returns the highest target that had not expired at the last {@link #recordTarget}. */
-  int getHeldCount() {
+  public int getHeldCount() {
     int count = 0;
     for (Target target : targets) {
       count = Math.max(count, target.workerCount());

@@ -1,4 +1,4 @@
-package dev.spillway.dataflow.routing;
+package dev.spillway.dataflow.routing.scaling;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,11 +16,11 @@ import java.util.Map;
  * follows from its rank. For example, with 4 routers and 8 equal hosts, the routers start at hosts
  * 0, 2, 4 and 6. If each launches 6 workers, every host gets 3.
  */
-final class HostRotation {
+public final class HostRotation {
   private final Map<WorkerLauncher, Integer> launchCounts = new HashMap<>();
 
   /** Starts again at the offset, because the router has no workers left. */
-  void reset() {
+  public void reset() {
     launchCounts.clear();
   }
 
@@ -29,7 +29,7 @@ final class HostRotation {
    *
    * @param offset this router's rank divided by the number of routers
    */
-  Map<WorkerLauncher, Integer> assignLaunches(
+  public Map<WorkerLauncher, Integer> assignLaunches(
       Collection<WorkerLauncher> launchers, int workerCount, double offset) {
     List<WorkerLauncher> order = new ArrayList<>(launchers);
     order.sort(Comparator.comparingLong(WorkerLauncher::getId));

@@ -1,6 +1,7 @@
-package dev.spillway.dataflow.routing;
+package dev.spillway.dataflow.routing.scaling;
 
-import static dev.spillway.dataflow.routing.Nanos.SECOND;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.worker.protocol.ExecutorRole;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * the cluster decides, and a node's own only if that is the only one above its capacity. See
  * journal/scaler.md for the constants.
  */
-final class Scaler {
+public final class Scaler {
   /** From a launch until the worker is useful. A rise is extrapolated this far to trigger. */
   private static final double LEAD_SECONDS = 0.6;
 
@@ -26,7 +27,7 @@ final class Scaler {
   /** The rest absorbs surges, and keeps a worker's time below twice that of its tasks. */
   private static final double TARGET_UTILIZATION = 0.65;
 
-  static final double DRAIN_SECONDS = 0.5;
+  public static final double DRAIN_SECONDS = 0.5;
 
   /** Below this utilization a backlog is due to the node or the hosts, and launches cannot help. */
   private static final double BUSY_UTILIZATION = 0.7;
@@ -60,7 +61,7 @@ final class Scaler {
    * @param workerUtilization the share of their time that its own workers spend on tasks
    * @param isReshaped whether its own workers are connected or starting
    */
-  record Load(
+  public record Load(
       int nodeCount,
       double nanosPerRecord,
       long backlogNanos,
@@ -76,25 +77,25 @@ final class Scaler {
    * @param clusterCount the workers of all nodes, of which this router owns an equal share
    * @param ownCount the workers that this router needs in any case
    */
-  record Target(int clusterCount, int ownCount) {}
+  public record Target(int clusterCount, int ownCount) {}
 
-  Scaler(ArrivalRate ownArrivals, ArrivalRate clusterArrivals, long nowNanos) {
+  public Scaler(ArrivalRate ownArrivals, ArrivalRate clusterArrivals, long nowNanos) {
     this.ownArrivals = ownArrivals;
     this.clusterArrivals = clusterArrivals;
     idleUntilNanos = nowNanos;
   }
 
   /** Returns the cores that this node's arrivals needed at the last {@link #computeTarget}. */
-  double getOwnCores() {
+  public double getOwnCores() {
     return ownCores;
   }
 
   /** Returns the higher of this node's demand and the mean demand of all nodes. */
-  double getDemandCores() {
+  public double getDemandCores() {
     return Math.max(ownCores, meanCores);
   }
 
-  Target computeTarget(Load load, long nowNanos) {
+  public Target computeTarget(Load load, long nowNanos) {
     if (clusterArrivals.getMeanRate(2_000) == 0 && load.backlogNanos() == 0) {
       idleUntilNanos = nowNanos;
     }

@@ -1,13 +1,14 @@
-package dev.spillway.dataflow.routing;
+package dev.spillway.dataflow.routing.scaling;
 
-import static dev.spillway.dataflow.routing.Nanos.MILLISECOND;
+import dev.spillway.dataflow.runtime.Nanos;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The last three seconds of arrivals at a node or the cluster. Rates are in records per second. */
-final class ArrivalRate {
-  static final long SAMPLE_NANOS = 20 * MILLISECOND;
+public final class ArrivalRate {
+  public static final long SAMPLE_NANOS = 20 * MILLISECOND;
 
   private static final double SAMPLE_SECONDS = Nanos.toSeconds(SAMPLE_NANOS);
 
@@ -55,9 +56,9 @@ final class ArrivalRate {
    *
    * @param slope in records per second squared, never negative
    */
-  record Rise(double baseline, double rate, double slope) {}
+  public record Rise(double baseline, double rate, double slope) {}
 
-  ArrivalRate(long nowNanos, long recordCount) {
+  public ArrivalRate(long nowNanos, long recordCount) {
     sampleNanos = nowNanos;
     sampledRecordCount = recordCount;
   }
@@ -66,7 +67,7 @@ final class ArrivalRate {
    * Takes the cumulative {@code recordCount}, and spreads its increase over the elapsed time.
    * Returns whether a sample was due.
    */
-  boolean update(long nowNanos, long recordCount) {
+  public boolean update(long nowNanos, long recordCount) {
     long elapsedNanos = nowNanos - sampleNanos;
     long dueCount = elapsedNanos / SAMPLE_NANOS;
     if (dueCount == 0) {
@@ -82,12 +83,12 @@ final class ArrivalRate {
     return true;
   }
 
-  double getMeanRate(int millis) {
+  public double getMeanRate(int millis) {
     return getRate(0, (int) (millis * MILLISECOND / SAMPLE_NANOS));
   }
 
   /** Returns the median rate of the last 500 ms, which ignores a single large batch. */
-  double getSustainedRate() {
+  public double getSustainedRate() {
     return getMedian(getRates(0, 5, SAMPLES_PER_BUCKET));
   }
 
@@ -95,7 +96,7 @@ final class ArrivalRate {
    * Returns the current rise, if it exceeds the baseline's noise and has lasted about 100 ms, or 50
    * ms in the case of a step.
    */
-  @Nullable Rise detectRise() {
+  public @Nullable Rise detectRise() {
     Rise step = detectRise(1, STEP_FACTOR);
     return step != null && step.rate() > 2 * getHighestEarlierRate()
         ? step

@@ -11,11 +11,11 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * The account of one job's records. Each record is in exactly one of three states: not yet cut, in
+ * Tracks one job's records. Each record is in exactly one of three states: not yet cut, in
  * one open task, or covered. Only {@link #cover} ends a task with a result, and only once, so
  * retries, hedges and late answers need no other bookkeeping.
  */
-final class Ledger {
+final class TaskTracker {
   /** Bounds messages and the memory of tasks in flight. One batch may exceed it. */
   private static final int MAX_TASK_BYTES = 1 << 20;
 
@@ -51,7 +51,7 @@ final class Ledger {
   private boolean isClosed;
   private long closeNanos;
 
-  Ledger(RoutedPlan plan, long endMillis, JobListener listener, LongSupplier taskIds) {
+  TaskTracker(RoutedPlan plan, long endMillis, JobListener listener, LongSupplier taskIds) {
     this.plan = plan;
     this.endMillis = endMillis;
     this.listener = listener;
@@ -170,6 +170,19 @@ final class Ledger {
     }
     isFlushRequested &= uncutRecordCount > 0;
     return openTask(ranges);
+  }
+
+  /** Queues an attempt of {@code task}, unless one is queued. Repeated attempts go first. */
+  void enqueueTask(Task task, boolean isHedge) {
+    task.isHedge = isHedge;
+    if (isOpen(task) && !task.isQueued) {
+      task.isQueued = true;
+      if (task.totalAttemptCount > 0 || task.isIsolated) {
+        queuedTasks.addFirst(task);
+      } else {
+        queuedTasks.addLast(task);
+      }
+    }
   }
 
   /** Replaces an open task by up to {@code pieceCount} tasks. Its own result is then ignored. */
