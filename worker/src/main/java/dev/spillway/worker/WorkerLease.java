@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
  * back, and runs after them.
  */
 public final class WorkerLease {
-  /** An older request is dropped, because its router has probably found another executor. */
-  public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /** Covers a round trip and a busy main loop. */
   private static final long BORROWER_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -127,7 +124,7 @@ public final class WorkerLease {
     for (var iterator = requests.iterator(); iterator.hasNext(); ) {
       Request request = iterator.next();
       if (request.router.equals(router)
-          || nowNanos - request.arrivalNanos >= REQUEST_TIMEOUT_NANOS) {
+          || nowNanos - request.arrivalNanos >= RouterMessage.RequestLease.TIMEOUT_NANOS) {
         iterator.remove();
       }
     }

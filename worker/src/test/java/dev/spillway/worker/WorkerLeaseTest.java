@@ -98,7 +98,7 @@ class WorkerLeaseTest {
   @Test
   void dropsARequestThatHasTimedOut() {
     request(first, INPUT_MILLIS);
-    assertThat(lease.reassign(WorkerLease.REQUEST_TIMEOUT_NANOS)).isZero();
+    assertThat(lease.reassign(RouterMessage.RequestLease.TIMEOUT_NANOS)).isZero();
     assertThat(listBorrowers()).isEmpty();
   }
 

@@ -6,7 +6,6 @@ import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.WorkerIdentity;
-import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.TaskCompleted;
@@ -123,7 +122,7 @@ final class RemoteExecutor {
   boolean requestLease(long inputMillis, long nowNanos) {
     boolean hasTimedOut =
         role == ExecutorRole.BORROWED
-            && getLeaseWaitNanos(nowNanos) >= WorkerLease.REQUEST_TIMEOUT_NANOS;
+            && getLeaseWaitNanos(nowNanos) >= RouterMessage.RequestLease.TIMEOUT_NANOS;
     if (hasLease || (isLeaseRequested && !hasTimedOut)) {
       return false;
     }

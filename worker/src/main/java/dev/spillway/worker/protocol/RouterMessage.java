@@ -181,6 +181,9 @@ public sealed interface RouterMessage {
    * @param inputMillis the arrival time of the oldest input that waits at the router
    */
   record RequestLease(long inputMillis) implements RouterMessage {
+    /** An older request is dropped, because its router has probably found another executor. */
+    public static final long TIMEOUT_NANOS = 100_000_000;
+
     private static final int TAG = 12;
 
     @Override
