@@ -1,7 +1,6 @@
 package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
-import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.batch.BatchRange;
@@ -213,7 +212,8 @@ final class Dispatcher {
         sendBlockingTask(stall, nowNanos);
         continue;
       }
-      if (reservedCount == 0 || selector.getAvailableCount(tracker.plan, nowNanos) > reservedCount) {
+      if (reservedCount == 0
+          || selector.getAvailableCount(tracker.plan, nowNanos) > reservedCount) {
         sendQueuedTasks(tracker, nowNanos);
         cutTasks(tracker, reservedCount, nowNanos);
       }

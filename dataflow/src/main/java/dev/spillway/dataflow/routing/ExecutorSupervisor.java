@@ -1,10 +1,10 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.ArrivalRate;
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;

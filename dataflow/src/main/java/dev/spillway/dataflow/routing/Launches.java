@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.HostRotation;
-import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
+import dev.spillway.dataflow.routing.scaling.HostRotation;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;

@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;

@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.Scaler;
-import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
-import dev.spillway.dataflow.routing.scaling.ArrivalRate;
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.routing.scaling.Scaler;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ReplicatedLog;

@@ -76,7 +76,9 @@ final class StragglerMonitor {
         if (isRetryDue(executor, attempt, nowNanos)) {
           metrics.retries.inc();
           replaceAttempt(attempt, /* isHedge= */ false);
-        } else if (isHedgingAllowed && canHedge(attempt) && isHedgeDue(executor, attempt, nowNanos)) {
+        } else if (isHedgingAllowed
+            && canHedge(attempt)
+            && isHedgeDue(executor, attempt, nowNanos)) {
           budgetNanos -= attempt.task.estimateNanos();
           replaceAttempt(attempt, /* isHedge= */ true);
         }
@@ -103,7 +105,8 @@ final class StragglerMonitor {
   private boolean canHedge(Attempt attempt) {
     Task task = attempt.task;
     // Half of the budget is reserved for tasks that hold up a result.
-    long reserveNanos = getRemainingMillis(task.tracker) <= URGENT_MILLIS ? 0 : MAX_BUDGET_NANOS / 2;
+    long reserveNanos =
+        getRemainingMillis(task.tracker) <= URGENT_MILLIS ? 0 : MAX_BUDGET_NANOS / 2;
     return budgetNanos > reserveNanos
         && !attempt.isSlow
         && !attempt.isLarge()

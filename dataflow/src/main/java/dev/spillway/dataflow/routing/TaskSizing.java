@@ -59,7 +59,8 @@ final class TaskSizing {
         : Math.min(recordCount, maxRecordCount);
   }
 
-  private static long getRecordCountByTime(TaskTracker tracker, long timeMillis, int executorCount) {
+  private static long getRecordCountByTime(
+      TaskTracker tracker, long timeMillis, int executorCount) {
     long uncutNanos = tracker.plan.estimateNanos(tracker.getUncutRecordCount());
     long remainingMillis = Math.max(0, tracker.endMillis - timeMillis);
     long thresholdNanos =

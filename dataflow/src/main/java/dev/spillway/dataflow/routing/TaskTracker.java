@@ -11,9 +11,9 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Tracks one job's records. Each record is in exactly one of three states: not yet cut, in
- * one open task, or covered. Only {@link #cover} ends a task with a result, and only once, so
- * retries, hedges and late answers need no other bookkeeping.
+ * Tracks one job's records. Each record is in exactly one of three states: not yet cut, in one open
+ * task, or covered. Only {@link #cover} ends a task with a result, and only once, so retries,
+ * hedges and late answers need no other bookkeeping.
  */
 final class TaskTracker {
   /** Bounds messages and the memory of tasks in flight. One batch may exceed it. */

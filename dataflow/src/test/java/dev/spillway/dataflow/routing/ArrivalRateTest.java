@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.ArrivalRate;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.scaling.ArrivalRate;
 import org.junit.jupiter.api.Test;
 
 class ArrivalRateTest {

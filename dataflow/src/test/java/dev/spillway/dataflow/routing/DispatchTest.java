@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.transport.Connection;

@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;

@@ -1,10 +1,10 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.HostRotation;
-import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.scaling.HostRotation;
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;

@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.Member;
 import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.List;
@@ -151,6 +151,18 @@ class ScalerTest {
     assertThat(fixture.peakWorkerCount).isBetween(7, 9);
     assertThat(fixture.residentCpuNanos).isGreaterThan(500 * Nanos.MILLISECOND);
     assertThat(fixture.delaysMillis.getLast()).isLessThan(60);
+  }
+
+  @Test
+  void leavesCoresToTheCompilersOfNewWorkersAndUsesThemLater() {
+    fixture.launcher.coreCount = 10 * FakeCluster.NODE_COUNT;
+    fixture.runLoad(NORMAL_RATE, 10_000);
+
+    fixture.runLoad(PEAK_RATE, 1_000);
+    assertThat(launchMillis).hasSize(7);
+
+    fixture.runLoad(PEAK_RATE, 2_000);
+    assertThat(fixture.getWorkers()).hasSize(10);
   }
 
   @Test

@@ -1,13 +1,13 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.routing.FakeCluster.OTHER_PLAN;
-import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
+import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;

@@ -1,10 +1,10 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing.scaling;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

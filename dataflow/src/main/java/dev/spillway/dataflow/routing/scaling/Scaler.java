@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.routing.scaling;
 
-import dev.spillway.dataflow.runtime.Nanos;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.worker.protocol.ExecutorRole;
 import org.jspecify.annotations.Nullable;
 
@@ -77,7 +77,12 @@ public final class Scaler {
    * @param clusterCount the workers of all nodes, of which this router owns an equal share
    * @param ownCount the workers that this router needs in any case
    */
-  public record Target(int clusterCount, int ownCount) {}
+  public record Target(int clusterCount, int ownCount) {
+    /** Returns the part of {@code clusterCount} that is no headroom. */
+    public int getBusyCount() {
+      return (int) Math.ceil(TARGET_UTILIZATION * clusterCount);
+    }
+  }
 
   public Scaler(ArrivalRate ownArrivals, ArrivalRate clusterArrivals, long nowNanos) {
     this.ownArrivals = ownArrivals;
