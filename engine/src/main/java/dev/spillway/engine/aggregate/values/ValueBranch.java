@@ -31,7 +31,6 @@ final class ValueBranch extends ValueSet {
 
   ValueBranch(List<ValueSet> children) {
     setChildren(children);
-    updateTotals();
   }
 
   @Override
@@ -76,6 +75,7 @@ final class ValueBranch extends ValueSet {
   @Override
   void addEntries(ValueBatch batch, int start, int end, HelperThreads helpers) {
     List<ChildRange> ranges = listChildRanges(batch.entries, start, end);
+    ranges.forEach(range -> addTotals(range.child, -1));
     if (ranges.size() >= MIN_PARALLEL_CHILD_COUNT) {
       helpers.runForEach(
           ranges,
@@ -87,10 +87,10 @@ final class ValueBranch extends ValueSet {
     for (ChildRange range : ranges) {
       if (range.child.isOverfull() || range.child.getSize() == 0) {
         rebalanceChildren();
-        break;
+        return;
       }
+      addTotals(range.child, 1);
     }
-    updateTotals();
   }
 
   private List<ChildRange> listChildRanges(ValuePage page, int start, int end) {
@@ -127,17 +127,18 @@ final class ValueBranch extends ValueSet {
       upperBounds[index] =
           index + 1 < children.length ? children[index].getLastKey() : Long.MAX_VALUE;
     }
-  }
-
-  private void updateTotals() {
     size = 0;
     totalCount = 0;
     memoryBytes = OBJECT_BYTES;
     for (ValueSet child : children) {
-      size += child.getSize();
-      totalCount += child.getTotalCount();
-      memoryBytes += CHILD_BYTES + child.getMemoryBytes();
+      addTotals(child, 1);
     }
+  }
+
+  private void addTotals(ValueSet child, int sign) {
+    size += sign * child.getSize();
+    totalCount += sign * child.getTotalCount();
+    memoryBytes += sign * (CHILD_BYTES + child.getMemoryBytes());
   }
 
   @Override

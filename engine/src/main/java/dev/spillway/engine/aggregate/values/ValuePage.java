@@ -58,7 +58,7 @@ final class ValuePage extends ValueSet {
   @Override
   long getMemoryBytes() {
     int arrayCount = 1 + (hasCounts ? 1 : 0) + (hasTexts ? 1 : 0);
-    long arrayBytes = 8L * keys.length + 8L * counts.length + 4L * texts.length;
+    long arrayBytes = (8L + (hasCounts ? 8 : 0) + (hasTexts ? 4 : 0)) * keys.length;
     return OBJECT_BYTES + arrayCount * ARRAY_HEADER_BYTES + arrayBytes + textBytes;
   }
 
@@ -115,7 +115,7 @@ final class ValuePage extends ValueSet {
   void addEntries(ValueBatch batch, int start, int end, HelperThreads helpers) {
     ValuePage added = batch.entries;
     int missingCount = 0;
-    boolean hasZeroCount = false;
+    int firstZeroPosition = Integer.MAX_VALUE;
     int position = 0;
     for (int index = start; index < end; index++) {
       position = seekEntry(position, added, index);
@@ -127,15 +127,16 @@ final class ValuePage extends ValueSet {
         if (hasCounts) {
           counts[position] += added.counts[index];
           totalCount += added.counts[index];
-          hasZeroCount |= counts[position] == 0;
+          firstZeroPosition =
+              counts[position] == 0 ? Math.min(firstZeroPosition, position) : firstZeroPosition;
         }
       }
     }
     if (missingCount > 0) {
       insertMissing(batch, end, missingCount);
     }
-    if (hasZeroCount) {
-      removeZeroCounts();
+    if (firstZeroPosition < size) {
+      removeZeroCounts(firstZeroPosition);
     }
   }
 
@@ -188,20 +189,18 @@ final class ValuePage extends ValueSet {
     }
   }
 
-  private void removeZeroCounts() {
+  /** No entry before {@code start} has the count 0. */
+  private void removeZeroCounts(int start) {
     int oldSize = size;
-    size = 0;
-    for (int index = 0; index < oldSize; index++) {
-      if (counts[index] != 0) {
-        keys[size] = keys[index];
-        counts[size] = counts[index];
-        if (hasTexts) {
-          texts[size] = texts[index];
-        }
-        size++;
-      } else if (hasTexts) {
-        textBytes -= getTextBytes(index);
+    size = start;
+    for (int index = start; index < oldSize; index++) {
+      int keptStart = index;
+      while (index < oldSize && counts[index] != 0) {
+        index++;
       }
+      textBytes -= hasTexts && index < oldSize ? getTextBytes(index) : 0;
+      copyEntries(keptStart, index, this, size);
+      size += index - keptStart;
     }
     if (hasTexts) {
       Arrays.fill(texts, size, oldSize, null);
