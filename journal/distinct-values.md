@@ -50,6 +50,18 @@ One group grew by a million random values per step, with three helper threads on
 
 A sliding window keeps a count per value, and adds the expiring step with the opposite sign. Keeping each value's last step would serve only distinct counts, and the running state keeps the steps anyway.
 
+The cost of a slide does not depend on the number of steps, but it does on the cache. One key group with 250 shows and 75,000 events per step took these milliseconds of thread CPU time,
+for finishing the step, adding its pane and expiring the oldest one. Each is the median of 40 steps, at a load average of 50.
+
+| Aggregate | 10 s | 1 minute | 5 minutes | State at 5 minutes |
+|---|---|---|---|---|
+| `APPROX_COUNT_DISTINCT` | 19 | 23 | 25 | 138 MB |
+| `APPROX_PERCENTILE` | 9 | 8 | 8 | 24 MB |
+| `COUNT(DISTINCT)` of 40 million viewers | 31 | 86 | 190 | 460 MB |
+| The same, once branches update their totals only for changed children and pages remove entries by block copies | 30 | | 159 | |
+
+In the large exact sets nearly every value misses the cache. Pages of 96 entries instead of 256 gave 153 ms, and prefetching them 165, so neither was kept.
+
 All percentiles of one value are elements of one aggregate. Three separate ones would have tripled the state and the 350 ns.
 
 ## Beyond the heap
