@@ -1,5 +1,7 @@
 # Hedging and poison records
 
+The rule for hedges has since been replaced; see [last-tasks.md](last-tasks.md).
+
 **Problem.** A killed worker closes its connection, and a late one has no tasks yet. A paused worker
 is the hard case: it silently holds a task, and with it a window.
 

@@ -1,0 +1,85 @@
+# The last tasks of a window
+
+**Problem.** On busy separate machines, the time from a window's end to the last contribution was 86 to 121 ms for the mean event, and 383 to 747 for the slowest 1%
+([where-the-time-goes.md](where-the-time-goes.md#the-second-table-busy-machines)). Times below are in ms.
+
+## What those runs show
+
+| Observation | Source |
+|---|---|
+| From second 2 to 6 of the burst, most worker hosts were idle for under 15% of the time, and four lost 30 to 74% to their hypervisor. The 34 to 41% of idle time is the mean of the whole burst | CPU samples of two runs |
+| Nodes without steal time were also about 100 late in those seconds, and the starved ones 260 to 850 | Timelines |
+| Many last tasks ran on a borrowed worker, for 150 to 300 instead of 40, without a hedge | The nodes' logs |
+| A host on which four workers start is 75% busy for a second | CPU samples of a later run |
+
+A chunk's last task passes the main loop, the node's network threads, the worker host's, the worker's reader and its task thread, and the same way back. To use a worker that it had lent,
+a router needed a second round trip. So a starved router fed its workers late, they lent themselves to the others, and it could not borrow any, because it needed longer than the 20 ms for which a lease waits.
+Borrowers also knew nothing of a worker's speed, and the workers that an owner leaves idle near a window's end are its slowest.
+
+## Method
+
+`bin/simulate burst` models those machines. It takes 20 CPU-seconds per run, so most options ran in a throwaway variant with eight production routers, the same CPU model, and neither log nor engine.
+Its figures are the slowest router's last task: the mean window / the mean of each seed's worst window, over 12 to 20 seeds. Near-identical settings differed by up to 15%.
+`HARSH` has more steal time than `BUSY`, and its hosts are saturated for 4 s. The variant and the rejected options were not kept.
+
+## Each change
+
+The rows were measured at different stages of the work, so compare only within a row.
+
+| Change | Case | Without | With |
+|---|---|---|---|
+| **Leases go to the oldest input**, also during a task | First 5 s, `BUSY`; `HARSH` | 201 / 428; 462 / 717 | 171 / 336; 371 / 553 |
+| **Routers rotate through the hosts in one order** | First 5 s; after 7 s | 196 / 376; 47 / 84 | 141 / 337; 36 / 73 |
+| **A worker reports its speed with the lease** | First 5 s | 157 / 354 | 136 / 312 |
+| **Speculation for 200 instead of 70** | After 7 s | 61 / 97 | 47 / 84 |
+| **Tasks are sized by the window's end**, also in closed jobs | Tasks per router and second | 313 | 277 |
+| **An owner sends to a lent worker, and a borrower has two credits.** Both remove a special case | `HARSH`; messages per router and second | 263 / 455; 1,184 | 256 / 424; 1,082 |
+| **Hedges by the predicted finish**, against none | First 5 s | 224 / 435 | 171 / 336 |
+| **New workers get 70% of the cores** | Quiet step; all workers killed; step on `BUSY` | 411 / 894; 498 / 637; 1,198 / 1,529 | 256 / 501; 360 / 405; 845 / 1,046 |
+| **A step is detected from three samples of 20** | First launch, in `ScalerTest` | Within 105 | Within 70 |
+
+The 70% changed nothing for a ramp (131 / 364 and 136 / 325), and 60% was worse for a step (341 / 532). A later edit never lets it cut below the demand, which is 52% of the cores in these runs.
+That gain rests on the model, in which a cold worker uses 1.6 cores. The model's step is also slower than the real one.
+
+## Together
+
+These runs have the first seven changes.
+
+| | Before | After |
+|---|---|---|
+| `bin/simulate burst --shapes RAMP --machines BUSY --seeds 4`: mean window; median and maximum of the worst | 183; 595, 721 | 89; 382, 386 |
+| Its last contribution | 155; 568, 694 | 53; 272, 315 |
+| Worker-seconds per task CPU-second; wasted CPU time | 1.72; 3.9% | 1.69; 2.7% |
+| Reference cluster, one run each: last tasks of the mean event, and of the slowest 1% | 32, 139 | 17, 58 |
+| Its p50, p99 and worst window | 187, 405, 314 | 154, 372, **668** |
+
+The two cluster runs had different steal times, and other changes lie between them. The 668 was the first window, which ended 680 after the ramp began. Its slowest node was saturated, and we
+estimate that it had a CPU-second of backlog, which only its workers could drain. They were launched after 260, and need about 650 more for a first result.
+
+On one 32-core machine with a round trip of 2, a step from 35,000 to 525,000 events/s had a worst window of 3,689 / 1,086 / 883 before and 964 / 1,247 / 1,007 after, and a kill of all workers 3,192 / 877 / 560 and 802 / 1,456 / 712.
+That build had the step's detection and a warm-up for every worker, but not the 70%. The figures followed the machine's own steal time, and show no gain.
+
+## What gained nothing
+
+| Option | Result |
+|---|---|
+| Four or eight credits, paced by the predicted finish; tasks that grow with the round trip; a result counts as overdue only if later ones arrive | 265 / 485 and 269 / 476 against 256 / 424 in `HARSH`. Once leases follow the input's age, a starved router gets its throughput from more workers |
+| Smaller tasks for slower workers | 171 / 336 against 167 / 346, with 24% more tasks |
+| Tasks of 5 near the close; the fastest instead of the least recently used worker | Within the noise |
+| Bolder hedges, which come close to sending each last task twice | 155 / 347 against 136 / 312, and 10.7% of the CPU time wasted. Saturated hosts have no room for copies |
+| A quarter more workers at the onset | 208 / 506 against 196 / 376 |
+| Resident executors take tasks throughout the burst | 180 / 343 against 196 / 376 at first, and 54 / 104 against 47 / 84 later |
+| A unit is hedged 25 after the others have arrived; and late nodes take shards too | In the simulator's first 2.5 s, a mean window of 166 and 195 against 140 |
+| A worker warms up also during a backlog | Equal in the model, and later in the quietest pair of real runs |
+| JVM options for workers: more compiler threads, other thresholds, huge pages, no checksum of the AOT cache | On two idle cores, 12,000 records took 440 to 552, against 442 and 495 without |
+| Training the AOT cache with C1 alone for the engine | 75 to 85 less CPU time outside tasks, of about 400. Not built: resident executors and plans without UDFs share that cache, and need C2 |
+
+## Wrong guesses
+
+- We took the starved router's round trip for a limit of its throughput, and built a window that covers it. The cause was who gets a worker when all are busy.
+- We expected earlier and bolder launches to help. A start costs more CPU time than a worker contributes in its first second.
+
+## What remains
+
+The first window of a burst, a step and a kill all wait for the same thing: the injected delay, about 450 for a JVM's first result, and about half a CPU-second of compilation per worker.
+One JVM with several task threads would pay that once per host. It would need thread-safe UDFs, and a poison record would end the tasks of all its threads.
