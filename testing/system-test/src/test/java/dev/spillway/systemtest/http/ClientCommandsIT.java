@@ -65,7 +65,7 @@ class ClientCommandsIT {
         .isEqualTo(new Result(0, "created table refunds\ncreated view refunded\n", ""));
     assertThat(run("status").output())
         .contains("sequencer leader node")
-        .containsPattern("refunded +refunds +200");
+        .containsPattern("refunded +refunds +tumble +200");
     assertThat(run("explain", "refunded").output()).contains("Steady plan", "Burst plan");
     var repetition = run("sql", "--file", "refunds.sql");
     assertThat(repetition.exitCode()).isEqualTo(1);
