@@ -63,7 +63,10 @@ Nodes report what they have loaded, and each pane pins the placement, so that a 
 | A new `HAVING` | 30 million | 1.8 and 3.4 s | 28 ms |
 
 The rows were exact after each run, and so was the last window before the gap of a restore onto five nodes.
-A profile of the `HOP`'s load showed 64% of the time in a walk over all changed groups, once for each replayed step.
+A profile of the `HOP`'s load showed 64% of the time in a walk over all changed groups, once for each replayed step. That walk [is gone](running-state.md); the table has the run before it.
+
+With 100,000 keys and events a second, three alternating runs of a sliding top-10 used 0.50, 0.63 and 0.49 node cores with a window of 10 s, and 0.57, 0.50 and 0.58 with one of an hour.
+The runs lasted 50 s, so the hour's window packed panes and expired none. 100 such views of 1,000 keys used 1.5 cores, and 100 short ones 0.6.
 
 ## Admission
 

@@ -28,6 +28,15 @@ final class StateTable {
   private static final int MAX_BLOCK_BYTES = 256 << 10;
   private static final int BLOCKS_PER_FILE = 256;
 
+  /** G1 gives an array of half a region or more whole regions, which are 1 MiB on a small heap. */
+  private static final int LARGE_GROUP_BYTES = 512 << 10;
+
+  /**
+   * State with such groups counts this many times. It can occupy twice its size, and so can the
+   * copy of it in a step's table, which the other pool counts only once.
+   */
+  private static final int LARGE_GROUP_WEIGHT = 4;
+
   private final MemoryPool pool;
   private final MemoryPool.Account account;
   private final RunningState state;
@@ -54,9 +63,10 @@ final class StateTable {
       Scheduler fileThread) {
     firstView = step.view();
     view = firstView;
-    int tableId = view.tableId();
+    // The files count for the view. As the table's, they would make it look like a late window.
+    int viewId = view.id();
     pool = context.memory().statePool();
-    account = pool.openUnboundedAccount(view.id(), executor, this::trySpill);
+    account = pool.openUnboundedAccount(viewId, executor, this::trySpill);
     int blockBytes = Math.clamp(pool.getLimitBytes() / BLOCK_DIVISOR, 1, MAX_BLOCK_BYTES);
     StateFiles files =
         new StateFiles(
@@ -65,7 +75,7 @@ final class StateTable {
                     .memory()
                     .spillArea()
                     .createFile(
-                        tableId, fileThread, () -> !isClosed && !context.computeQueue().isClosed()),
+                        viewId, fileThread, () -> !isClosed && !context.computeQueue().isClosed()),
             blockBytes,
             (long) BLOCKS_PER_FILE * blockBytes);
     state =
@@ -120,7 +130,7 @@ final class StateTable {
         () -> {
           moveToStep(step, timeMillis);
           // Groups come back from the disk only while the pool has ample space.
-          state.loadSpilledState(pool.getFreeBytes() - pool.getLimitBytes() / 4);
+          state.loadSpilledState((pool.getFreeBytes() - pool.getLimitBytes() / 4) / getWeight());
         });
   }
 
@@ -183,7 +193,8 @@ final class StateTable {
     try {
       // A small share keeps the pause short, unless the pool has grown far past its limit.
       long memoryBytes = state.getMemoryBytes();
-      state.spillState(store, Math.clamp(-pool.getFreeBytes(), memoryBytes / 16, memoryBytes / 2));
+      state.spillState(
+          store, Math.clamp(-pool.getFreeBytes() / getWeight(), memoryBytes / 16, memoryBytes / 2));
       return true;
     } catch (StateFiles.DiskFullException _) {
       return false;
@@ -197,6 +208,10 @@ final class StateTable {
 
   private void reportSize() {
     groupCount = state.getGroupCount();
-    account.setMemoryBytes(state.getMemoryBytes() + counts.getMemoryBytes());
+    account.setMemoryBytes(getWeight() * state.getMemoryBytes() + counts.getMemoryBytes());
+  }
+
+  private int getWeight() {
+    return state.getMaxGroupBytes() < LARGE_GROUP_BYTES ? 1 : LARGE_GROUP_WEIGHT;
   }
 }

@@ -43,6 +43,7 @@ public final class RunningState implements AutoCloseable {
   private final List<Shard> shards;
   private ViewDefinition view;
   private long endMillis;
+  private long maxGroupBytes;
 
   /**
    * Creates the empty state of {@code keyGroup}. A view without group keys has only one.
@@ -95,11 +96,17 @@ public final class RunningState implements AutoCloseable {
     return shards.stream().anyMatch(Shard::isEvicted);
   }
 
+  /** Returns at least the length of the strings of any one group that has been added. */
+  public long getMaxGroupBytes() {
+    return maxGroupBytes;
+  }
+
   /** Adds a chunk of a committed pane to the open step. It skips the keys of other key groups. */
   public void addRows(ByteBuffer paneChunk) {
     WindowMerger merger = new WindowMerger(view.id(), Optional.of(view));
     merger.add(paneChunk);
     GroupTable table = merger.getGroups();
+    maxGroupBytes = Math.max(maxGroupBytes, table.getMaxGroupBytes());
     int[][] groupsByShard = layout.splitGroups(table);
     for (int index = 0; index < groupsByShard.length; index++) {
       if (groupsByShard[index].length > 0) {
