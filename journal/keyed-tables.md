@@ -53,6 +53,9 @@ Still open: a compaction of the first segment makes the cache cold, and so does 
 - `spillway produce` used four producers, so a later line of a file could lose to an earlier one.
 - The Kafka Connect transformation replaces a record's key by the 8-byte id of its source, which would have been read as a `LongSerializer` key. A tombstone now carries its own key in a header.
 - The checksum that tells a retry from a reused sequence covered only values, so all tombstones were equal.
+- Debezium writes a `DATE` as days. Without a schema it was a dead letter, whose remedy, a `'timestamp-unit'`, made it 1970-01-01.
+- A merge kept whole joined rows, so a long column that no view read could exceed its limit.
+- With planted bugs, 12 simulator seeds found a compaction past a joined version in 7, and a read that does not wait in all. None found a compaction that drops deletions too early, because the simulated tables are small, so unit tests check that.
 
 ## Recipe: the join before the aggregate
 

@@ -1,8 +1,8 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.expression.RowLookup;
+import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.vector.DataException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,11 +21,17 @@ public final class JoinedRows implements RowLookup {
 
   private final long maxBytes;
   private final Map<Integer, Map<String, byte[]>> rowsByTableId = new HashMap<>();
+  private Set<String> columnNames = Set.of();
   private long byteCount;
   private int maxRowBytes;
 
   JoinedRows(long maxBytes) {
     this.maxBytes = maxBytes;
+  }
+
+  /** Sets the columns that are kept of the rows that are added afterwards. */
+  void setColumnNames(Set<String> names) {
+    columnNames = names;
   }
 
   /** Adds {@code key} to {@code keys}, unless the limit is exceeded. */
@@ -37,7 +43,7 @@ public final class JoinedRows implements RowLookup {
 
   /** Adds the stored row of a key that {@link WindowMerger#listLookupKeys} has returned. */
   public void addRow(int tableId, String key, String row) {
-    byte[] text = row.getBytes(StandardCharsets.UTF_8);
+    byte[] text = RowText.selectMembers(row, columnNames);
     if (!isOverLimit()
         && rowsByTableId.computeIfAbsent(tableId, _ -> new HashMap<>()).put(key, text) == null) {
       maxRowBytes = Math.max(maxRowBytes, text.length);

@@ -142,6 +142,7 @@ public final class WindowMerger {
    * and be wholly in memory or wholly spilled.
    */
   public Set<String> listLookupKeys(Lookup lookup, long windowStart, long windowEnd) {
+    joinedRows.setColumnNames(Lookup.collectColumnNames(getView().listGroupExpressions()));
     Set<String> keys = new LinkedHashSet<>();
     var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
     readRanges(_ -> {})

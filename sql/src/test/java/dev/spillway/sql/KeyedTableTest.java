@@ -55,6 +55,8 @@ class KeyedTableTest {
       BIGINT | 7 | '7'
       BIGINT | 7 | `007`
       BIGINT | 12345678 | 12345678
+      BIGINT | 7 | 0007
+      INT | 1633837924 | abcd
       BIGINT | 7 | {'id':7}
       BIGINT | 7 | `  { 'other' : 1, 'ID' : 7 } `
       BIGINT | 7 | {'schema':{'type':'int64'},'payload':7}
@@ -171,6 +173,26 @@ class KeyedTableTest {
     assertThat(table.findRow("{'due':'1970-01-03'}")).isNotNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"auto", "milliseconds"})
+  void debeziumDateWithoutASchemaIsANumberOfDays(String unit) {
+    LocalTable table =
+        new LocalTable(
+                "(due DATE PRIMARY KEY NOT ENFORCED, paid DATE) WITH ('format' = 'debezium-json', 'timestamp-unit' = '"
+                    + unit
+                    + "')")
+            .write(
+                "{'op':'c','after':{'due':20849,'paid':1801353600001}}",
+                "{'op':'c','after':{'due':-1}}");
+    assertThat(table.findRow("{'due':'2027-01-31'}"))
+        .isEqualTo("{'due':'2027-01-31','paid':'2027-01-31'}");
+    assertThat(table.findRow("{'due':'1969-12-31'}")).isNotNull();
+
+    table.apply(createRecord("{'due':-1}", null));
+
+    assertThat(table.findRow("{'due':'1969-12-31'}")).isNull();
+  }
+
   /** Each update of the key is two changes, also as the last record of a vector. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -179,16 +201,18 @@ class KeyedTableTest {
         Optional.of(new BlockStore(512, block -> block::duplicate)).filter(_ -> isSpilled);
     LocalTable table = new LocalTable(PRODUCTS + DEBEZIUM);
     table.write(createEvents("{'op':'c','after':{'id':%d}}"));
-    int initialBytes = table.compact(store);
+    int initialBytes = table.compact(0, store);
     table.write(createEvents("{'op':'u','before':{'id':%1$d},'after':{'id':-%1$d}}"));
 
-    assertThat(table.compact(store)).isLessThan(initialBytes * 5 / 4);
+    table.compact(1, store);
+    assertThat(table.findRow("{'id':1}")).isNull();
+    assertThat(table.compact(0, store)).isLessThan(initialBytes * 5 / 4);
     for (int id = 1; id <= 1500; id += 7) {
       assertThat(table.findRow("{'id':" + id + "}")).isNull();
       assertThat(table.findRow("{'id':" + -id + "}")).isNotNull();
     }
     table.write(createEvents("{'op':'d','before':{'id':-%d}}"));
-    assertThat(table.compact(store)).isZero();
+    assertThat(table.compact(0, store)).isZero();
   }
 
   private static String[] createEvents(String template) {

@@ -14,8 +14,11 @@ import dev.spillway.engine.json.KeyDecoder;
 import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.stage.Stage;
+import dev.spillway.engine.stage.StageGraph;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -92,17 +95,23 @@ final class LocalTable {
     return chunks;
   }
 
-  /** Replaces all segments by one, and returns its size. With a {@code store}, the merge spills. */
-  int compact(Optional<BlockStore> store) {
+  /**
+   * Merges the segments from {@code firstIndex} into one, whose size it returns. It spills to
+   * {@code store}.
+   */
+  int compact(int firstIndex, Optional<BlockStore> store) {
+    List<List<ByteBuffer>> inputs = segments.subList(firstIndex, segments.size());
+    Stage stage =
+        StageGraph.forTableCompaction(plan.views().getFirst(), firstIndex > 0).stages().getFirst();
     WindowMerger merger = new WindowMerger(plan, plan.table().id());
-    for (List<ByteBuffer> segment : segments.reversed()) {
+    for (List<ByteBuffer> segment : inputs.reversed()) {
       segment.forEach(chunk -> merger.add(chunk.duplicate()));
       store.ifPresent(merger::spillState);
     }
     store.ifPresent(merger::limitFanIn);
-    segments.clear();
-    segments.add(encodeChunks(merger.finishChanges(false)));
-    return segments.getFirst().stream().mapToInt(ByteBuffer::remaining).sum();
+    inputs.clear();
+    segments.add(encodeChunks(((Stage.Committing) stage).finish(merger, 0, 1, Partitioning.NONE)));
+    return segments.getLast().stream().mapToInt(ByteBuffer::remaining).sum();
   }
 
   /** Returns the row of the JSON object {@code key} with single quotes, or null. */

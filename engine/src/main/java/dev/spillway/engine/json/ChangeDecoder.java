@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 
@@ -52,6 +53,9 @@ public final class ChangeDecoder {
     decoder.declareColumns(columns);
     vectors = bindColumns(columns, table.epochUnit());
     keyVectors = bindColumns(table.listKeyColumns(), table.epochUnit());
+    if (isDebezium) {
+      Arrays.stream(vectors).forEach(ValueVector::enableEpochDays);
+    }
     DataType rowType = decoder.getRoot().createRowType();
     eventType =
         DataType.elementRow(

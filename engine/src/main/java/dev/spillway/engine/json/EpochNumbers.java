@@ -9,6 +9,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** Converts numbers that count from the epoch to milliseconds, rounded down. */
@@ -27,10 +28,20 @@ final class EpochNumbers {
   private static final Pattern COMPACT_DATE_AND_HOUR =
       Pattern.compile("20[0-4]\\d" + MONTH_AND_DAY + "([01]\\d|2[0-3])([0-5]\\d)?");
 
+  /** A longer number is a timestamp, whose date is taken. */
+  private static final Pattern EPOCH_DAYS = Pattern.compile("-?\\d{1,7}");
+
   private EpochNumbers() {}
 
   /** Converts the text of a JSON number to the stored value of a TIMESTAMP or DATE vector. */
   static long convertNumber(String text, ValueVector vector) {
+    if (vector.readsEpochDays() && EPOCH_DAYS.matcher(text).matches()) {
+      long dayMillis = TimeUnit.DAYS.toMillis(Long.parseLong(text));
+      if (!Timestamps.hasFourDigitYear(dayMillis)) {
+        throw new DataException("the epoch day " + text + " is outside the years 0 to 9999");
+      }
+      return dayMillis;
+    }
     long millis = parseMillis(text, vector.epochUnit);
     return vector.type.kind() == TypeKind.DATE ? Timestamps.floorToDay(millis) : millis;
   }

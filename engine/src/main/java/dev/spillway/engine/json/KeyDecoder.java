@@ -2,6 +2,7 @@ package dev.spillway.engine.json;
 
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
@@ -9,7 +10,9 @@ import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -18,6 +21,8 @@ import java.util.stream.IntStream;
  */
 public final class KeyDecoder {
   static final int MAX_KEY_BYTES = 64 << 10;
+
+  private static final Pattern NUMBER = Pattern.compile(" *[+-]?\\d+ *");
 
   private final ByteArena arena;
   private final JsonCursor cursor;
@@ -34,6 +39,9 @@ public final class KeyDecoder {
         columns.stream()
             .map(column -> new ValueVector(column.type(), arena, 1, table.epochUnit()))
             .toArray(ValueVector[]::new);
+    if (table.primaryKey().orElseThrow().format() == PrimaryKey.Format.DEBEZIUM_JSON) {
+      Arrays.stream(vectors).forEach(ValueVector::enableEpochDays);
+    }
     objectType =
         DataType.elementRow(
             columns.stream()
@@ -69,7 +77,7 @@ public final class KeyDecoder {
     int length = ByteArena.getLength(key);
     if ((kind == TypeKind.INT || kind == TypeKind.BIGINT)
         && (length == Integer.BYTES || length == Long.BYTES)
-        && !isPrintable(key)) {
+        && !NUMBER.matcher(arena.getString(key)).matches()) {
       // Kafka's IntegerSerializer and LongSerializer write big-endian bytes.
       ByteBuffer bytes = ByteBuffer.wrap(arena.getArray(), ByteArena.getOffset(key), length);
       vectors[0].setLong(0, length == Integer.BYTES ? bytes.getInt() : bytes.getLong());
@@ -156,10 +164,6 @@ public final class KeyDecoder {
       prefixBytes = 3;
     }
     return ByteArena.createSlice(start + prefixBytes, length - prefixBytes);
-  }
-
-  private boolean isPrintable(long key) {
-    return arena.getString(key).chars().allMatch(character -> character >= ' ' && character <= '~');
   }
 
   /** Returns the JSON string of a key that is plain text. */

@@ -7,6 +7,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The stored form of the rows and keys of a keyed table.
@@ -95,6 +96,27 @@ public final class RowText {
     }
     closeObjects(output, depth);
     return output.getString(output.getSliceFrom(0));
+  }
+
+  /** Returns the UTF-8 text of a stored row with only the top-level members of {@code names}. */
+  public static byte[] selectMembers(String storedRow, Set<String> names) {
+    ByteArena input = new ByteArena(storedRow.length());
+    JsonOutput.appendSyntax(input, storedRow);
+    JsonCursor cursor = new JsonCursor(input);
+    ByteArena output = new ByteArena(64);
+    output.appendByte('{');
+    cursor.open(input.getSliceFrom(0));
+    while (cursor.advance()) {
+      String name = input.getString(cursor.getName());
+      if (names.contains(name)) {
+        JsonOutput.appendSyntax(output, output.getSize() > 1 ? "," : "");
+        JsonOutput.appendString(output, name);
+        output.appendByte(':');
+        output.append(input, cursor.getValue());
+      }
+    }
+    output.appendByte('}');
+    return output.toArray();
   }
 
   /** Returns the number of objects that stay open, of {@code depth}. */

@@ -1,6 +1,7 @@
 package dev.spillway.engine.plan;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +60,21 @@ public record Lookup(int tableId, String tableName, List<Expression> keys) {
     if (isLookup(expression)) {
       lookups.add(fromCall(expression));
     }
+  }
+
+  /** Returns at least the names of the joined columns that {@code roots} read. */
+  public static Set<String> collectColumnNames(List<Expression> roots) {
+    Set<String> names = new HashSet<>();
+    for (Expression root : roots) {
+      if (root instanceof Expression.Call call
+          && call.function() == ScalarFunction.ITEM
+          && call.arguments().getLast() instanceof Expression.Literal literal
+          && literal.value() instanceof String name) {
+        names.add(name);
+      }
+      names.addAll(collectColumnNames(root.arguments()));
+    }
+    return names;
   }
 
   /** Returns the terms of {@code condition} that are evaluated before any lookup. */

@@ -48,9 +48,9 @@ public record StageGraph(List<Stage> stages) {
 
   /** With {@code hasEarlierChanges}, the inputs do not begin with the table's first segment. */
   public static StageGraph forTableCompaction(ViewDefinition rowView, boolean hasEarlierChanges) {
+    String name = hasEarlierChanges ? "compaction" : "full compaction";
     return forGroups(
-        new ChangeStage("compaction", rowView, new StageInput.Segments(), hasEarlierChanges),
-        rowView);
+        new ChangeStage(name, rowView, new StageInput.Segments(), hasEarlierChanges), rowView);
   }
 
   private static StageGraph forGroups(PaneStage stage, ViewDefinition view) {

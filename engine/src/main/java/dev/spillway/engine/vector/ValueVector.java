@@ -40,6 +40,7 @@ public final class ValueVector {
   private final long minimum;
   private final long maximum;
   private String[] failures = new String[0];
+  private boolean readsEpochDays;
 
   public ValueVector(DataType type, ByteArena arena, int capacity) {
     this(type, arena, capacity, EpochUnit.AUTO);
@@ -62,6 +63,15 @@ public final class ValueVector {
 
   public static boolean canBeWide(DataType type) {
     return type.canBeWide();
+  }
+
+  /** Makes a DATE read a small JSON integer as days since the epoch, as Debezium writes it. */
+  public void enableEpochDays() {
+    readsEpochDays = type.kind() == TypeKind.DATE;
+  }
+
+  public boolean readsEpochDays() {
+    return readsEpochDays;
   }
 
   public boolean isAbsent(int row) {

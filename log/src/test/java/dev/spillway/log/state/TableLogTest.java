@@ -74,6 +74,28 @@ class TableLogTest {
   }
 
   @Test
+  void onlyACompactionFromTheFirstSegmentDropsDeletions() {
+    Set<String> stageNames = new HashSet<>();
+    for (int index = 0; index < 120; index++) {
+      append(0);
+      sequencer.advanceTo(sequencer.timeMillis + RowView.WINDOW_MILLIS);
+      SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
+      for (Compaction compaction : restored.getWindows().listCompactions()) {
+        String name = compaction.getStages().getFirst().getDefinition().getName();
+        assertThat(name)
+            .isEqualTo(
+                getLog().listSegments(compaction.startMillis()).isEmpty()
+                    ? "full compaction"
+                    : "compaction");
+        stageNames.add(name);
+      }
+      completeIntervals();
+    }
+
+    assertThat(stageNames).hasSize(2);
+  }
+
+  @Test
   void lostRowsRefuseInputAndCannotBeSkipped() {
     runWindow();
     List<Long> chunkIds = getLog().streamChunkIds().toList();
@@ -180,11 +202,26 @@ class TableLogTest {
             .filter(other -> other.getWindow().tableId() == TABLE_ID)
             .toList()) {
       int rowCount = interval instanceof DeadLetterWindow ? 0 : 1;
+      // The first segment is larger than the next ones together, as after a load.
+      int chunkCount =
+          interval instanceof Compaction && getLog().listSegments(interval.startMillis()).isEmpty()
+              ? 100
+              : 1;
       for (int group = 0; group < Math.max(1, interval.getRowGroupCount()); group++) {
-        sequencer.commitChunk(
-            new ResultHeader(
-                interval.getId(), group, 0, true, rowCount, interval.getRecordCount(), 0, 0, 0),
-            0);
+        for (int index = 0; index < chunkCount; index++) {
+          sequencer.commitChunk(
+              new ResultHeader(
+                  interval.getId(),
+                  group,
+                  index,
+                  index == chunkCount - 1,
+                  rowCount,
+                  interval.getRecordCount(),
+                  0,
+                  0,
+                  0),
+              0);
+        }
       }
     }
   }
