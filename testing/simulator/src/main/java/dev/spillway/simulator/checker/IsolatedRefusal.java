@@ -3,6 +3,7 @@ package dev.spillway.simulator.checker;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.List;
@@ -15,12 +16,22 @@ import java.util.stream.Stream;
  */
 final class IsolatedRefusal implements Checker {
   /** The causes for which no table is at fault. */
-  private static final Pattern NODE_CAUSE = Pattern.compile("disk|restarted or left|only one zone");
+  private static final Pattern NODE_CAUSE = Pattern.compile("disk|restarted or left");
+
+  /** Such a cause too, but only in a cluster that has zones. */
+  private static final String ZONE_CAUSE = "only one zone";
 
   private final Schema schema;
+  private boolean hasZones;
 
   IsolatedRefusal(Schema schema) {
     this.schema = schema;
+  }
+
+  @Override
+  public void onNewState(SequencerState state) {
+    hasZones |=
+        state.getMembership().getMembers().stream().anyMatch(member -> !member.getZone().isEmpty());
   }
 
   @Override
@@ -33,7 +44,7 @@ final class IsolatedRefusal implements Checker {
       boolean isNamed = words.contains(table.name());
       boolean isValid =
           table.id() == batch.getTableId()
-              ? isNamed || NODE_CAUSE.matcher(answer.message()).find()
+              ? isNamed || hasNodeCause(answer.message())
               : !isNamed && listViewNames(table).noneMatch(words::contains);
       boolean hasOneKey =
           batch.getTableId() != Schema.TABLE_ID && !schema.isKeyed(batch.getTableId());
@@ -52,5 +63,9 @@ final class IsolatedRefusal implements Checker {
     return schema.getCatalog().views().stream()
         .filter(view -> view.tableId() == table.id())
         .map(ViewDefinition::name);
+  }
+
+  private boolean hasNodeCause(String message) {
+    return NODE_CAUSE.matcher(message).find() || (hasZones && message.contains(ZONE_CAUSE));
   }
 }

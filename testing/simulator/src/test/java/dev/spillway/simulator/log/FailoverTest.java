@@ -128,6 +128,8 @@ class FailoverTest {
         assertThat(run.cluster.logs.get(leaderId).getLeaderId()).isEqualTo(leaderId);
         run.cluster.kill(nodeId);
         run.cluster.start(nodeId);
+        assertThat(run.measureMillisUntil(() -> run.observer.getLeaderId() == leaderId))
+            .isLessThanOrEqualTo(10);
         run.cluster.waitUntilReady();
       }
     }
