@@ -47,8 +47,29 @@ benchmarks/run --max-workers 0 --warm-up 13 --lead 1 --ramp 0 --hold 14 --tail 0
 | Results have their own connections | Not isolated. With the previous row, result replication on the reference cluster went from 23 to 16, and input replication from 14 to 12, in one run each |
 | Sorted groups are gathered in short loops, and integers written as one word | 444 instead of 593 ns per row, the medians for 334,000 rows on a cold cache. zstd has 150 of them |
 | `/metrics` is formatted on a platform thread | 18 MB less garbage per request. The load asks once a second in a burst |
+| A marking cycle starts at half of the code cache instead of 15% | Early C1 had made two nodes of eight start one within 50 s, with a pause of about 50 ms. None did in two runs with the option |
 
-RESULTS
+## The result
+
+Release 0.6.0 and `d91996e1` with the last two rows above, which also has the other changes of this release, in turn on a 32-core machine: `benchmarks/run --warm-up 15 --lead 10 --hold 6 --tail 0`.
+The host was busy during the first pair, whose new build also ran without the last row above.
+
+| | 0.6.0 | New |
+|---|---|---|
+| Seconds that the virtual CPUs waited for the host | 66 / 7 / 1 | 17 / 1 / 1 |
+| Normal load, p50 | 74 / 74 / 74 | 151 / 81 / 66 |
+| Normal load, p99. It includes the events that share a window with the burst | 108 / 258 / 118 | 448 / 468 / 136 |
+| Burst, p50 | 3,080 / 167 / 141 | 166 / 115 / 98 |
+| Burst, p99. In so short a burst, the onset decides it | 4,776 / 324 / 273 | 658 / 495 / 339 |
+| Result replication and commit at the peak | 101 and 63 / 20 and 10 / 20 and 11 | 22 and 18 / 11 and 7 / 9 and 6 |
+| Nodes' CPU-seconds | 71 / 65 / 63 | 89 / 76 / 70 |
+
+**The burst's median fell by about 45, but both p99 targets are missed, and the new build is worse at the onset and in its first 20 s.** Its nodes use 11 to 26% more CPU in this first half minute.
+They already used 15 to 23% more at normal load before these changes (`bbaee236`: 62 / 59 / 61 against 51 / 51 / 53, with a p50 of 101 / 84 / 75 against 82 / 72 / 78).
+A profile showed no costly method of stages or measured memory. We suspect that the compilers have more code to translate, but did not confirm it.
+
+A million rows in a window, with the command of [the docs](../docs/performance.md#other-workloads) and `--warm-up 22 --lead 22`, three clusters at once: p99 611 and 591, against 691 for 0.6.0.
+The windows took 437 to 573, against 653 and 659. Of the slowest events' delay, merging had 330 and the consumers' decoding 175. **That misses 500.**
 
 ## Built and not kept
 
