@@ -35,11 +35,7 @@ The rows were measured at different stages of the work, so compare only within a
 | **Tasks are sized by the window's end**, also in closed jobs | Tasks per router and second | 313 | 277 |
 | **An owner sends to a lent worker, and a borrower has two credits.** Both remove a special case | `HARSH`; messages per router and second | 263 / 455; 1,184 | 256 / 424; 1,082 |
 | **Hedges by the predicted finish**, against none | First 5 s | 224 / 435 | 171 / 336 |
-| **New workers get 70% of the cores** | Quiet step; all workers killed; step on `BUSY` | 411 / 894; 498 / 637; 1,198 / 1,529 | 256 / 501; 360 / 405; 845 / 1,046 |
 | **A step is detected from three samples of 20** | First launch, in `ScalerTest` | Within 105 | Within 70 |
-
-The 70% changed nothing for a ramp (131 / 364 and 136 / 325), and 60% was worse for a step (341 / 532). A later edit never lets it cut below the demand, which is 52% of the cores in these runs.
-That gain rests on the model, in which a cold worker uses 1.6 cores. The model's step is also slower than the real one.
 
 ## Together
 
@@ -57,7 +53,7 @@ The two cluster runs had different steal times, and other changes lie between th
 estimate that it had a CPU-second of backlog, which only its workers could drain. They were launched after 260, and need about 650 more for a first result.
 
 On one 32-core machine with a round trip of 2, a step from 35,000 to 525,000 events/s had a worst window of 3,689 / 1,086 / 883 before and 964 / 1,247 / 1,007 after, and a kill of all workers 3,192 / 877 / 560 and 802 / 1,456 / 712.
-That build had the step's detection and a warm-up for every worker, but not the 70%. The figures followed the machine's own steal time, and show no gain.
+That build also had the step's detection, and a warm-up for every worker. The figures followed the machine's own steal time, and show no gain.
 
 ## What gained nothing
 
@@ -74,6 +70,20 @@ That build had the step's detection and a warm-up for every worker, but not the 
 | JVM options for workers: more compiler threads, other thresholds, huge pages, no checksum of the AOT cache | On two idle cores, 12,000 records took 440 to 552, against 442 and 495 without |
 | Training the AOT cache with C1 alone for the engine | 75 to 85 less CPU time outside tasks, of about 400. Not built: resident executors and plans without UDFs share that cache, and need C2 |
 
+## Leaving cores to the compilers
+
+`005dd72d` launched the first workers on only 70% of the hosts' cores, and the others 1.2 s after those were ready. **It was reverted.** The table has the worst window in the models, and successive windows on real machines.
+
+| | Without | With |
+|---|---|---|
+| Routers alone: quiet step; all workers killed | 894; 637 | 501; 405 |
+| `bin/simulate burst`, median of 3 seeds, whose first column also lacks the other changes | 711; 585 | 538; 604 |
+| Reference cluster, one run each: step | 1,017, 600, 78 | 953, 740, 263 |
+| All workers killed | 767, 583, 131 | 677, 685, 637, 308 |
+
+The second cluster run had more steal time. But its hosts were 17 to 20% idle for 1.5 s while the backlog waited, against 10% in the first. A real worker needs only one core from about 0.4 s after it is ready,
+so the model's 1.6 cores last too long. A shorter wait was not tried on real machines. **Neither build meets the limit of 500.**
+
 ## Wrong guesses
 
 - We took the starved router's round trip for a limit of its throughput, and built a window that covers it. The cause was who gets a worker when all are busy.
@@ -83,3 +93,5 @@ That build had the step's detection and a warm-up for every worker, but not the 
 
 The first window of a burst, a step and a kill all wait for the same thing: the injected delay, about 450 for a JVM's first result, and about half a CPU-second of compilation per worker.
 One JVM with several task threads would pay that once per host. It would need thread-safe UDFs, and a poison record would end the tasks of all its threads.
+
+After a leader's fault, its recomputed shards took 300 to 440 beside the input that the election had held back. We did not separate their reads from their wait for workers.

@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.routing;
 
-import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.dataflow.routing.scaling.Scaler;
@@ -14,12 +13,6 @@ import java.util.List;
 final class WorkerFleet {
   private static final double SLOW_WORKER_FACTOR = 2.5;
   private static final double SURPLUS_START_CORE_SHARE = 0.25;
-
-  /** The share of the hosts' cores that is left to the JIT compilers of new workers. */
-  private static final double COMPILER_CORE_SHARE = 0.3;
-
-  /** Most of a worker's compilation is done this long after it has loaded its plan. */
-  private static final long COMPILATION_NANOS = 1_200 * MILLISECOND;
 
   private final RouterConfig config;
   private final ClusterView cluster;
@@ -94,10 +87,7 @@ final class WorkerFleet {
     for (int index = 0; index < workers.size(); index++) {
       workers.get(index).isSurplus = isOversubscribed && index >= scalerTarget;
     }
-    int allowedCount =
-        isForced
-            ? getForcedLimit(scalerTarget, usefulCount, nowNanos)
-            : getStartLimit(demand, workers, usefulCount, nowNanos);
+    int allowedCount = isForced ? getForcedLimit(scalerTarget, usefulCount, nowNanos) : usefulCount;
     int missingCount =
         Math.min(target, allowedCount) - workers.size() - launches.getTimelyCount(nowNanos);
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
@@ -135,25 +125,6 @@ final class WorkerFleet {
             ? 0
             : Math.min(2 * getShare(clusterCount), clusterCount - cluster.getPeerWorkerCount());
     return Math.max(1, Math.max(getShare(clusterCount), freeCount));
-  }
-
-  /**
-   * Returns how many workers may be connected or starting. A new JVM needs more than one core,
-   * because it compiles while it computes. So the first launches leave a share of the cores free
-   * unless the demand needs it, and the others follow as the first workers finish their start. See
-   * journal/last-tasks.md.
-   */
-  private int getStartLimit(
-      Scaler.Target demand, List<RemoteExecutor> workers, int usefulCount, long nowNanos) {
-    int reservedCount = getShare((int) Math.round(COMPILER_CORE_SHARE * launches.getCoreCount()));
-    int firstCount =
-        Math.max(1, Math.max(usefulCount - reservedCount, getShare(demand.getBusyCount())));
-    int startedCount = 0;
-    for (RemoteExecutor worker : workers) {
-      startedCount +=
-          worker.hasReadyPlan() && worker.getReadyNanos(nowNanos) >= COMPILATION_NANOS ? 1 : 0;
-    }
-    return Math.min(usefulCount, firstCount + reservedCount * startedCount / firstCount);
   }
 
   /**

@@ -154,18 +154,6 @@ class ScalerTest {
   }
 
   @Test
-  void leavesCoresToTheCompilersOfNewWorkersAndUsesThemLater() {
-    fixture.launcher.coreCount = 10 * FakeCluster.NODE_COUNT;
-    fixture.runLoad(NORMAL_RATE, 10_000);
-
-    fixture.runLoad(PEAK_RATE, 1_000);
-    assertThat(launchMillis).hasSize(7);
-
-    fixture.runLoad(PEAK_RATE, 2_000);
-    assertThat(fixture.getWorkers()).hasSize(10);
-  }
-
-  @Test
   void collapsesQuicklyAfterADemandThatVariesAroundTheLocalCapacity() {
     double capacityRate = CONFIG.localCores() * 1e9 / fixture.nanosPerRecord;
     fixture.runLoad(NORMAL_RATE, 6_000);

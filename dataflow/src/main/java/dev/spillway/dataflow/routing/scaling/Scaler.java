@@ -77,12 +77,7 @@ public final class Scaler {
    * @param clusterCount the workers of all nodes, of which this router owns an equal share
    * @param ownCount the workers that this router needs in any case
    */
-  public record Target(int clusterCount, int ownCount) {
-    /** Returns the part of {@code clusterCount} that is no headroom. */
-    public int getBusyCount() {
-      return (int) Math.ceil(TARGET_UTILIZATION * clusterCount);
-    }
-  }
+  public record Target(int clusterCount, int ownCount) {}
 
   public Scaler(ArrivalRate ownArrivals, ArrivalRate clusterArrivals, long nowNanos) {
     this.ownArrivals = ownArrivals;
