@@ -1,5 +1,6 @@
 package dev.spillway.engine.plan;
 
+import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
@@ -65,6 +66,14 @@ public record Aggregate(
         Expression.readFrom(reader),
         Expression.readFrom(reader),
         DataType.readFrom(reader),
-        function.isPercentile() ? reader.readList(WireReader::readDouble) : List.of());
+        function.isPercentile() ? readFractions(reader) : List.of());
+  }
+
+  private static List<Double> readFractions(WireReader reader) {
+    List<Double> fractions = reader.readList(WireReader::readDouble);
+    if (fractions.isEmpty()) {
+      throw new FormatException("a percentile has no fractions");
+    }
+    return fractions;
   }
 }

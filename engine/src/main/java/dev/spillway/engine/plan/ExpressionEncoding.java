@@ -118,7 +118,7 @@ final class ExpressionEncoding {
       case DOUBLE -> reader.readDouble();
       case DECIMAL -> parseDecimal(reader.readString());
       case STRING -> reader.readString();
-      default -> throw new FormatException("a literal of " + type + " must be NULL");
+      default -> throw new FormatException("a literal of " + type.kind() + " must be NULL");
     };
   }
 

@@ -251,7 +251,7 @@ class JsonDecoderTest {
           {"v":[1,]}|invalid JSON at byte 8: expected a value
           {"data":{"V":1}}|the record has no column of the table, but its member data has V; declare data as a ROW
           {"schema":{},"payload":null}|the envelope's member payload is not an object
-          {"op":"u","after":{"v":1}}|the Debezium event has op "u"; only "c" and "r" are new events. To read others, declare the columns op and after
+          {"op":"u","after":{"v":1}}|the Debezium event has op "u"; only "c" and "r" are new events. To read others, declare the columns op and after, or a PRIMARY KEY and 'format' = 'debezium-json'
           {"v":"one"}|column v: 'one' is not a number
           {"v":true}|column v: expected INT, found a boolean
           {"v":1.5}|column v: expected INT, found the fraction 1.5
