@@ -141,3 +141,4 @@ Its p50 at normal load was 74 / 77 / 65 against 62 / 63 / 69, and its nodes used
 
 Starved nodes now lose work by the lateness of their timers, and the steps in series are shorter. Both gain in the simulator and under injected stalls, which have neither real steal time nor the full rate.
 Does the burst's p99 fall below 500 ms on machines as they come, and which phase holds the slowest events then?
+After the first answers, the same question stands for the changes to the onset: does a step, or the death of the leader or of all workers, stay below 500 ms when workers start on hosts of their own?
