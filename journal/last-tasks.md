@@ -55,6 +55,9 @@ estimate that it had a CPU-second of backlog, which only its workers could drain
 On one 32-core machine with a round trip of 2, a step from 35,000 to 525,000 events/s had a worst window of 3,689 / 1,086 / 883 before and 964 / 1,247 / 1,007 after, and a kill of all workers 3,192 / 877 / 560 and 802 / 1,456 / 712.
 That build also had the step's detection, and a warm-up for every worker. The figures followed the machine's own steal time, and show no gain.
 
+A ramp on such a machine, while it had so much steal time that both builds were overloaded, had a burst p99 of 12,509 / 9,830 before, with one run timed out, and 6,775 / 4,588 / 5,452 after.
+The earlier build met more steal time in each pair, so this shows no gain either.
+
 ## What gained nothing
 
 | Option | Result |
