@@ -54,7 +54,8 @@ Still open: a compaction of the first segment makes the cache cold, and so does 
 - The Kafka Connect transformation replaces a record's key by the 8-byte id of its source, which would have been read as a `LongSerializer` key. A tombstone now carries its own key in a header.
 - The checksum that tells a retry from a reused sequence covered only values, so all tombstones were equal.
 - Debezium writes a `DATE` as days. Without a schema it was a dead letter, whose remedy, a `'timestamp-unit'`, made it 1970-01-01.
-- A merge kept whole joined rows, so a long column that no view read could exceed its limit.
+- The joined rows of a merge had a limit that followed the heap, above which each lookup failed. An inner join then lost a whole window, and on another node it might not. They now spill, and only the columns that are read are kept.
+- A bare key was read as a big-endian integer unless it looked like text, so the tombstone of 825373492 deleted 1234. The table now declares it, with Flink's `'key.format' = 'raw'`.
 - With planted bugs, 12 simulator seeds found a compaction past a joined version in 7, and a read that does not wait in all. None found a compaction that drops deletions too early, because the simulated tables are small, so unit tests check that.
 
 ## Recipe: the join before the aggregate

@@ -1,69 +1,84 @@
 package dev.spillway.engine;
 
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.expression.RowLookup;
 import dev.spillway.engine.json.RowText;
-import dev.spillway.engine.vector.DataException;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.vector.Bytes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of keyed tables that the groups of one merge join, in the version of its window. One
  * thread adds them before the merge ends, and any may then read them.
  *
- * <p>If they exceed the limit, none is kept, and each lookup fails. The result then reports that as
- * it does any failure of a group expression.
+ * <p>They need not fit the heap. {@link #spillRows} stores those in memory as a <em>run</em>: a
+ * hash table whose buckets are blocks. A lookup then reads one block of each run.
  */
 public final class JoinedRows implements RowLookup {
-  /** The entry of a key, and its state while it is searched. */
-  private static final int BYTES_PER_KEY = 200;
+  /** The objects of one entry of {@link #rows}. */
+  private static final int BYTES_PER_ROW = 100;
 
-  private final long maxBytes;
-  private final Map<Integer, Map<String, byte[]>> rowsByTableId = new HashMap<>();
+  /** By {@link #qualifyKey}. */
+  private final Map<String, byte[]> rows = new HashMap<>();
+
+  private final List<List<Supplier<ByteBuffer>>> runs = new ArrayList<>();
   private Set<String> columnNames = Set.of();
   private long byteCount;
   private int maxRowBytes;
 
-  JoinedRows(long maxBytes) {
-    this.maxBytes = maxBytes;
-  }
+  JoinedRows() {}
 
   /** Sets the columns that are kept of the rows that are added afterwards. */
   void setColumnNames(Set<String> names) {
     columnNames = names;
   }
 
-  /** Adds {@code key} to {@code keys}, unless the limit is exceeded. */
-  void addKey(Set<String> keys, String key) {
-    if (!isOverLimit() && keys.add(key)) {
-      addBytes(BYTES_PER_KEY + 2L * key.length());
-    }
-  }
-
-  /** Adds the stored row of a key that {@link WindowMerger#listLookupKeys} has returned. */
+  /** Adds the stored row of a key that {@link WindowMerger#readLookupKeys} has returned. */
   public void addRow(int tableId, String key, String row) {
     byte[] text = RowText.selectMembers(row, columnNames);
-    if (!isOverLimit()
-        && rowsByTableId.computeIfAbsent(tableId, _ -> new HashMap<>()).put(key, text) == null) {
+    if (rows.put(qualifyKey(tableId, key), text) == null) {
       maxRowBytes = Math.max(maxRowBytes, text.length);
-      addBytes(text.length);
+      byteCount += BYTES_PER_ROW + 2L * key.length() + text.length;
     }
   }
 
-  private void addBytes(long addedBytes) {
-    byteCount += addedBytes;
-    if (isOverLimit()) {
-      rowsByTableId.clear();
-    }
+  /** Returns the size of the rows that are not spilled. */
+  public long getMemoryBytes() {
+    return byteCount;
   }
 
-  boolean isOverLimit() {
-    return byteCount > maxBytes;
+  /**
+   * Moves the rows out of memory, of which there must be one. If {@code store} throws, they stay.
+   */
+  public void spillRows(BlockStore store) {
+    int bucketCount = Math.clamp(byteCount / store.blockBytes(), 1, rows.size());
+    List<List<Map.Entry<String, byte[]>>> buckets =
+        Stream.<List<Map.Entry<String, byte[]>>>generate(ArrayList::new)
+            .limit(bucketCount)
+            .toList();
+    rows.entrySet()
+        .forEach(entry -> buckets.get(getBucket(entry.getKey(), bucketCount)).add(entry));
+    runs.add(buckets.stream().map(JoinedRows::encodeBucket).map(store.writer()).toList());
+    rows.clear();
+    byteCount = 0;
   }
 
-  long getMemoryBytes() {
-    return isOverLimit() ? 0 : byteCount;
+  private static ByteBuffer encodeBucket(List<Map.Entry<String, byte[]>> entries) {
+    return new WireWriter()
+        .writeList(
+            entries,
+            (entry, output) -> output.writeString(entry.getKey()).writeBytes(entry.getValue()))
+        .toBuffer();
   }
 
   @Override
@@ -73,11 +88,34 @@ public final class JoinedRows implements RowLookup {
 
   @Override
   public byte @Nullable [] findRow(int tableId, String key) {
-    if (isOverLimit()) {
-      throw new DataException(
-          "the joined rows of one key group exceed the limit of %d bytes; select fewer groups before the join"
-              .formatted(maxBytes));
+    String qualifiedKey = qualifyKey(tableId, key);
+    byte[] row = rows.get(qualifiedKey);
+    for (int index = 0; row == null && index < runs.size(); index++) {
+      List<Supplier<ByteBuffer>> run = runs.get(index);
+      row = findInBucket(run.get(getBucket(qualifiedKey, run.size())).get(), qualifiedKey);
     }
-    return rowsByTableId.getOrDefault(tableId, Map.of()).get(key);
+    return row;
+  }
+
+  private static byte @Nullable [] findInBucket(ByteBuffer bucket, String qualifiedKey) {
+    WireReader reader = new WireReader(bucket);
+    for (int count = reader.readCount(); count > 0; count--) {
+      boolean isMatch = reader.readString().equals(qualifiedKey);
+      ByteBuffer text = reader.readBuffer();
+      if (isMatch) {
+        byte[] row = new byte[text.remaining()];
+        text.get(row);
+        return row;
+      }
+    }
+    return null;
+  }
+
+  private static String qualifyKey(int tableId, String key) {
+    return tableId + ":" + key;
+  }
+
+  private static int getBucket(String qualifiedKey, int bucketCount) {
+    return KeyGroups.reduceHash(Bytes.mixBits(qualifiedKey.hashCode()), bucketCount);
   }
 }

@@ -318,7 +318,7 @@ public final class TaskExecutor {
   /** As {@link #decodeRecord}, for the reader's record {@code valueIndex} of a keyed table. */
   private @Nullable String decodeChange(ChangeDecoder decoder, int valueIndex) {
     try {
-      decoder.decode(reader.getKey(valueIndex), reader.getValue(valueIndex));
+      decoder.decode(reader.getKey(valueIndex), reader.getValue(valueIndex), !reader.hasLines());
       origins.setChange(rowCount, decoder.getKey(), decoder.getRow());
       return null;
     } catch (DataException e) {

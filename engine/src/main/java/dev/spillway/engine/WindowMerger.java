@@ -15,7 +15,9 @@ import dev.spillway.engine.result.RankedRuns;
 import dev.spillway.engine.result.RowSource;
 import dev.spillway.engine.result.ViewFinalizer;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.engine.spill.Iterators;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,9 @@ public final class WindowMerger {
   /** The digest of candidates that differ in theirs. No set of dead letters matches it. */
   private static final long CONFLICT_DIGEST = -1;
 
+  /** The groups whose keys are searched together. */
+  private static final int LOOKUP_BATCH_SIZE = 1 << 15;
+
   private final int outputId;
 
   /** Null for the dead letters. The first candidates replace it with their view. */
@@ -73,7 +79,7 @@ public final class WindowMerger {
   private @Nullable RankedRuns rankedRuns;
 
   private final int maxRowBytes;
-  private final JoinedRows joinedRows;
+  private final JoinedRows joinedRows = new JoinedRows();
   private long recordCount;
   private long deadLetterCount;
   private long deadLetterDigest;
@@ -88,7 +94,7 @@ public final class WindowMerger {
 
   WindowMerger(int outputId, Optional<ViewDefinition> view, int maxRowBytes) {
     this.maxRowBytes = maxRowBytes;
-    joinedRows = new JoinedRows(maxRowBytes);
+
     this.outputId = outputId;
     this.view = view.orElse(null);
     state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
@@ -137,21 +143,31 @@ public final class WindowMerger {
   }
 
   /**
-   * Returns the keys of {@code lookup} whose rows the end of the merge needs in {@link
+   * Returns, in batches, the keys of {@code lookup} whose rows the end of the merge needs in {@link
    * #getJoinedRows}. That must have those of the earlier lookups. All input must have been added,
    * and be wholly in memory or wholly spilled.
    */
-  public Set<String> listLookupKeys(Lookup lookup, long windowStart, long windowEnd) {
+  public Iterator<Set<String>> readLookupKeys(Lookup lookup, long windowStart, long windowEnd) {
     joinedRows.setColumnNames(Lookup.collectColumnNames(getView().listGroupExpressions()));
-    Set<String> keys = new LinkedHashSet<>();
     var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
-    readRanges(_ -> {})
-        .forEachRemaining(
-            range ->
-                createFinalizer
-                    .apply(range.table())
-                    .listLookupKeys(lookup, range.groups(), key -> joinedRows.addKey(keys, key)));
-    return joinedRows.isOverLimit() ? Set.of() : keys;
+    return Iterators.flatten(
+        readRanges(_ -> {}),
+        range ->
+            Iterators.transform(
+                IntStream.iterate(
+                        0,
+                        start -> start < range.groups().length,
+                        start -> start + LOOKUP_BATCH_SIZE)
+                    .iterator(),
+                start -> {
+                  int end = Math.min(range.groups().length, start + LOOKUP_BATCH_SIZE);
+                  Set<String> keys = new LinkedHashSet<>();
+                  createFinalizer
+                      .apply(range.table())
+                      .listLookupKeys(
+                          lookup, Arrays.copyOfRange(range.groups(), start, end), keys::add);
+                  return keys;
+                }));
   }
 
   public JoinedRows getJoinedRows() {

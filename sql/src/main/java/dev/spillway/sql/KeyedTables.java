@@ -1,6 +1,7 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.PrimaryKey;
@@ -56,6 +57,24 @@ final class KeyedTables {
       key = Optional.of(new PrimaryKey(names, PrimaryKey.Format.JSON));
     }
     return key;
+  }
+
+  /** Returns {@code key} with the option {@code 'key.format'}. */
+  static PrimaryKey applyKeyFormat(
+      SqlNode statement, PrimaryKey key, List<Column> columns, boolean isRaw) {
+    Set<DataType> rawTypes = Set.of(DataType.INT, DataType.BIGINT, DataType.STRING);
+    if (isRaw
+        && (key.columnNames().size() > 1
+            || columns.stream()
+                .noneMatch(
+                    column ->
+                        column.path().equals(key.columnNames())
+                            && rawTypes.contains(column.type())))) {
+      throw new SqlException(
+          statement,
+          "'key.format' = 'raw' needs a PRIMARY KEY of one INT, BIGINT or STRING column");
+    }
+    return new PrimaryKey(key.columnNames(), key.format(), isRaw);
   }
 
   private static String resolveKeyColumn(SqlIdentifier name, List<Column> columns) {

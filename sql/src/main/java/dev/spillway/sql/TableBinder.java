@@ -50,6 +50,8 @@ final class TableBinder {
       Map.of(
           "format",
           FORMATS,
+          "key.format",
+          List.of("json", "raw"),
           "delivery",
           List.of("exactly-once", "at-least-once"),
           EpochUnit.OPTION_NAME,
@@ -60,8 +62,6 @@ final class TableBinder {
   /** Flink's options that cannot change which events count. The values are those accepted. */
   private static final Map<String, List<String>> IGNORED_OPTION_VALUES =
       Map.of(
-          "key.format",
-          List.of("json"),
           "debezium-json.schema-include",
           List.of("true", "false"),
           "debezium-json.ignore-parse-errors",
@@ -309,6 +309,16 @@ final class TableBinder {
         applyFormat(statement, format);
       }
     }
+    String keyFormat = options.get("key.format");
+    if (keyFormat != null) {
+      errors.tryRun(
+          () ->
+              primaryKey =
+                  primaryKey.map(
+                      key ->
+                          KeyedTables.applyKeyFormat(
+                              statement, key, columns, keyFormat.equals("raw"))));
+    }
     String unitName = options.get(EpochUnit.OPTION_NAME);
     if (unitName != null) {
       epochUnit = EpochUnit.valueOf(unitName.toUpperCase(Locale.ROOT));
@@ -316,7 +326,7 @@ final class TableBinder {
   }
 
   private void applyFormat(SqlCall statement, PrimaryKey.Format format) {
-    primaryKey = primaryKey.map(key -> new PrimaryKey(key.columnNames(), format));
+    primaryKey = primaryKey.map(key -> new PrimaryKey(key.columnNames(), format, key.isRaw()));
     boolean declaresKey =
         statement instanceof SqlCreateTable create && !create.getFullConstraints().isEmpty();
     if (format != PrimaryKey.Format.JSON && primaryKey.isEmpty() && !declaresKey) {

@@ -56,7 +56,7 @@ class KeyedTableTest {
       BIGINT | 7 | `007`
       BIGINT | 12345678 | 12345678
       BIGINT | 7 | 0007
-      INT | 1633837924 | abcd
+      INT | 1234 | 1234
       BIGINT | 7 | {'id':7}
       BIGINT | 7 | `  { 'other' : 1, 'ID' : 7 } `
       BIGINT | 7 | {'schema':{'type':'int64'},'payload':7}
@@ -86,18 +86,36 @@ class KeyedTableTest {
   }
 
   @Test
-  void tombstoneMayHaveABinaryKeyOrAnEnvelope() {
+  void tombstoneMayHaveARegistryHeaderOrAnEnvelope() {
     LocalTable table =
         new LocalTable(PRODUCTS)
             .write("{'id':7}", "{'id':-8}", "{'id':9}", "{'id':10}", "{'id':11}")
             .apply(
                 new SimpleRecord(ByteBuffer.allocate(8).putLong(7).array(), null),
-                new SimpleRecord(ByteBuffer.allocate(4).putInt(-8).array(), null),
                 createRecord("\0\0\0\0\1{'id':9}", null),
                 createRecord("10", "{'schema':null,'payload':null}"));
 
     assertThat(Stream.of(7, -8, 9, 10, 11).filter(id -> table.findRow("{'id':" + id + "}") != null))
-        .containsExactly(11);
+        .containsExactly(7, -8, 11);
+    assertThat(table.getDeadLetters()).singleElement().asString().contains("'key.format' = 'raw'");
+  }
+
+  @Test
+  void rawKeyIsNeverReadAsText() {
+    LocalTable table =
+        new LocalTable(PRODUCTS + " WITH ('key.format' = 'raw')")
+            .write("{'id':7}", "{'id':-8}", "{'id':1234}", "{'id':825373492}")
+            .apply(
+                new SimpleRecord(ByteBuffer.allocate(8).putLong(7).array(), null),
+                new SimpleRecord(ByteBuffer.allocate(4).putInt(-8).array(), null),
+                createRecord("1234", null),
+                createRecord("7", null));
+
+    assertThat(
+            Stream.of(7, -8, 1234, 825373492)
+                .filter(id -> table.findRow("{'id':" + id + "}") != null))
+        .containsExactly(1234);
+    assertThat(table.getDeadLetters()).singleElement().asString().contains("4 or 8 bytes");
   }
 
   @ParameterizedTest
@@ -115,6 +133,7 @@ class KeyedTableTest {
       7.5 | | cannot delete the key 7.5
       {'other':7} | | column id is missing or null
       Struct{id=7} | | JsonConverter
+      abcd | | 'key.format' = 'raw'
       """)
   void invalidRecordIsADeadLetterAndChangesNothing(
       @Nullable String key, @Nullable String value, String reason) {

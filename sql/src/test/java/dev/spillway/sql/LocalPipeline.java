@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.Combiner;
+import dev.spillway.engine.JoinedRows;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.ResultChunk;
@@ -21,6 +22,7 @@ import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.stage.StageGraph;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -113,11 +115,16 @@ final class LocalPipeline {
     for (WindowMerger merger : mergers) {
       for (Lookup lookup : StageGraph.forWindow(view).stages().get(stageIndex).listLookups()) {
         LocalTable table = Objects.requireNonNull(tablesByName.get(lookup.tableName()));
-        for (String key :
-            merger.listLookupKeys(lookup, WINDOW_START, WINDOW_START + view.windowMillis())) {
-          table
-              .findStoredRow(key)
-              .ifPresent(row -> merger.getJoinedRows().addRow(lookup.tableId(), key, row));
+        JoinedRows rows = merger.getJoinedRows();
+        var batches =
+            merger.readLookupKeys(lookup, WINDOW_START, WINDOW_START + view.windowMillis());
+        while (batches.hasNext()) {
+          for (String key : batches.next()) {
+            table.findStoredRow(key).ifPresent(row -> rows.addRow(lookup.tableId(), key, row));
+            if (rows.getMemoryBytes() > 0 && random.nextInt(4) == 0) {
+              rows.spillRows(new BlockStore(200, block -> block::duplicate));
+            }
+          }
         }
       }
     }

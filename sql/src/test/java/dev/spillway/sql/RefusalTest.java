@@ -149,6 +149,7 @@ class RefusalTest {
       CREATE TABLE t (a INT, PRIMARY KEY (a, ^a) NOT ENFORCED) --> names column a twice
       CREATE TABLE t (a INT PRIMARY KEY NOT ENFORCED, b INT, PRIMARY KEY (^b) NOT ENFORCED) --> one PRIMARY KEY
       ^CREATE TABLE t (a INT) WITH ('format' = 'debezium-json') --> needs a PRIMARY KEY
+      ^CREATE TABLE t (a DATE PRIMARY KEY NOT ENFORCED) WITH ('key.format' = 'raw') --> one INT, BIGINT or STRING
       CREATE TABLE t (a INT) WITH (^'connector' = 'kafka') --> unknown option 'connector'
       CREATE TABLE t (a INT) WITH ('format' = ^'avro') --> expected one of [json, debezium-json]
       ^CREATE TABLE t LIKE events --> LIKE and AS are not supported

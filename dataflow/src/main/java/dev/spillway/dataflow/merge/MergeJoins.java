@@ -1,43 +1,67 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.table.TableReader;
+import dev.spillway.engine.JoinedRows;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingStage;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the rows of keyed tables that the groups of a complete merge join, one {@link Lookup} after
- * another. The version follows from the window's end alone, so each node and each retry loads the
- * same rows. Main loop only.
+ * another, and one batch of keys at a time. The version follows from the window's end alone, so
+ * each node and each retry loads the same rows. Main loop only.
+ *
+ * <p>Rows above a share of the memory pool move to a temporary file. If the disk has no space, the
+ * batch is read again later, so the window waits and never lacks a row.
  */
 final class MergeJoins {
+  private static final int POOL_DIVISOR = 8;
+
+  /** Each lookup of a spilled row reads a whole block. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
   private final NodeContext context;
   private final PendingInterval interval;
   private final ComputeQueue.Sequence work;
+  private final MergeSpill spill;
   private final Deque<Lookup> remaining;
   private final Supplier<WindowMerger> merger;
+  private final long maxMemoryBytes;
   private TableReader.@Nullable Read running;
   private boolean isCancelled;
+
+  /** Used by {@link #work} only. */
+  private @Nullable SpillFile file;
+
+  /** Whether rows of the current batch were dropped, because the disk has no space. */
+  private volatile boolean hasOverflowed;
 
   /** {@code work} is the only user of what {@code merger} returns. */
   MergeJoins(
       NodeContext context,
       PendingStage stage,
       ComputeQueue.Sequence work,
+      MergeSpill spill,
       Supplier<WindowMerger> merger) {
     this.context = context;
     this.work = work;
+    this.spill = spill;
     this.merger = merger;
     interval = stage.getInterval();
     remaining = new ArrayDeque<>(stage.getDefinition().listLookups());
+    maxMemoryBytes = context.memory().pool().getLimitBytes() / POOL_DIVISOR;
   }
 
   boolean isFinished() {
@@ -52,27 +76,62 @@ final class MergeJoins {
     }
     Lookup lookup = remaining.removeFirst();
     long endMillis = interval.endMillis();
+    submitWork(
+        () -> merger.get().readLookupKeys(lookup, windowStartMillis, endMillis),
+        batches ->
+            readBatches(lookup.tableId(), batches, () -> loadRows(windowStartMillis, onLoaded)));
+  }
+
+  private void readBatches(int tableId, Iterator<Set<String>> batches, Runnable onRead) {
+    submitWork(
+        () -> batches.hasNext() ? Optional.of(batches.next()) : Optional.<Set<String>>empty(),
+        batch ->
+            batch.ifPresentOrElse(
+                keys -> readRows(tableId, keys, () -> readBatches(tableId, batches, onRead)),
+                onRead));
+  }
+
+  /** A closed merge deletes its files, so its runs must not be read afterwards. */
+  private <T> void submitWork(Supplier<T> task, Consumer<T> callback) {
     work.submit(
         0,
-        () -> merger.get().listLookupKeys(lookup, windowStartMillis, endMillis),
-        keys -> {
+        task,
+        result -> {
           if (!isCancelled) {
-            readRows(lookup.tableId(), keys, () -> loadRows(windowStartMillis, onLoaded));
+            callback.accept(result);
           }
         });
   }
 
   private void readRows(int tableId, Set<String> keys, Runnable onRead) {
     long versionMillis = Lookup.getVersionMillis(interval.endMillis());
+    hasOverflowed = false;
     running =
         context
             .tables()
             .startRead(
                 new TableReader.Query(tableId, versionMillis, versionMillis, keys),
                 work::execute,
-                (key, row) ->
-                    row.ifPresent(text -> merger.get().getJoinedRows().addRow(tableId, key, text)),
-                onRead);
+                (key, row) -> row.ifPresent(text -> addRow(tableId, key, text)),
+                () -> {
+                  if (hasOverflowed) {
+                    spill.retryLater(() -> readRows(tableId, keys, onRead));
+                  } else {
+                    onRead.run();
+                  }
+                });
+  }
+
+  private void addRow(int tableId, String key, String row) {
+    JoinedRows rows = merger.get().getJoinedRows();
+    if (!hasOverflowed && rows.getMemoryBytes() > maxMemoryBytes) {
+      SpillFile target = file == null ? spill.createFile() : file;
+      file = target;
+      hasOverflowed = !target.tryWrite(() -> rows.spillRows(target.createStore(BLOCK_BYTES)));
+    }
+    if (!hasOverflowed) {
+      rows.addRow(tableId, key, row);
+    }
   }
 
   void cancel() {

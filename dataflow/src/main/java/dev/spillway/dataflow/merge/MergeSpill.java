@@ -237,7 +237,8 @@ final class MergeSpill {
     }
   }
 
-  private void retryLater(Runnable step) {
+  /** Runs {@code step} on the main loop after a delay, unless the merge is closed by then. */
+  void retryLater(Runnable step) {
     context
         .mainLoop()
         .schedule(

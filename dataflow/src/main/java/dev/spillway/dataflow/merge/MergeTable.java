@@ -106,7 +106,7 @@ final class MergeTable {
     helperThreads = context.threads().listHelperThreads(thread);
     spill = new MergeSpill(context, interval.getWindow().tableId(), thread, work, () -> merger);
     account = spill.getAccount();
-    joins = new MergeJoins(context, stage, work, this::getOrCreateMerger);
+    joins = new MergeJoins(context, stage, work, spill, this::getOrCreateMerger);
   }
 
   /** Returns whether ending the merge evaluates {@link ExpensiveCalls}. */

@@ -29,6 +29,7 @@ public final class RecordBatchReader {
 
   private int position;
   private int nullKeyCount;
+  private boolean hasLines;
 
   public RecordBatchReader(ByteArena arena) {
     this(arena, Decompressor.MAX_BYTES);
@@ -62,8 +63,9 @@ public final class RecordBatchReader {
       int attributes = input.getShort(BatchFormat.ATTRIBUTES);
       int codec = attributes & BatchFormat.CODEC_MASK;
       Decompressor.decompress(codec, input.position(BatchFormat.HEADER_BYTES), arena, maxBytes);
+      hasLines = (attributes & BatchFormat.LINES_FLAG) != 0;
       int actualCount =
-          (attributes & BatchFormat.LINES_FLAG) == 0
+          !hasLines
               ? locateValues(start, firstRecord, recordCount)
               : locateLines(
                   start, firstRecord, recordCount, (attributes & BatchFormat.KEYS_FLAG) != 0);
@@ -85,6 +87,11 @@ public final class RecordBatchReader {
   /** As {@link #getValue}, for the key. It needs {@link #enableKeys}. */
   public long getKey(int index) {
     return Objects.requireNonNull(keys)[index];
+  }
+
+  /** Returns whether the latest batch has {@link BatchFormat#LINES_FLAG}. */
+  public boolean hasLines() {
+    return hasLines;
   }
 
   /** Returns how many records of the latest Kafka batch have no key. */

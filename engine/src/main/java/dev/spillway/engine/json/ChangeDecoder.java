@@ -31,6 +31,7 @@ public final class ChangeDecoder {
   private final JsonCursor cursor;
   private final KeyDecoder keys;
   private final boolean isDebezium;
+  private final boolean hasRawKafkaKeys;
   private final List<Column> columns;
   private final byte[][] names;
   private final ValueVector[] vectors;
@@ -40,6 +41,7 @@ public final class ChangeDecoder {
   private long key;
   private long row;
   private long formerKey;
+  private boolean isKeyRaw;
 
   /** {@code table} must have a primary key. */
   public ChangeDecoder(TableDefinition table, ByteArena arena) {
@@ -47,6 +49,7 @@ public final class ChangeDecoder {
     cursor = new JsonCursor(arena);
     keys = new KeyDecoder(table, arena);
     isDebezium = table.primaryKey().orElseThrow().format() == PrimaryKey.Format.DEBEZIUM_JSON;
+    hasRawKafkaKeys = table.primaryKey().orElseThrow().isRaw();
     columns = table.columns();
     names = RowText.encodeNames(columns);
     decoder = new JsonDecoder(arena, (Executor) null);
@@ -69,11 +72,13 @@ public final class ChangeDecoder {
   }
 
   /**
-   * Decodes a record. Each argument is a slice of the arena, or negative for null.
+   * Decodes a record. Its key and value are slices of the arena, or negative for null.
    *
+   * @param isKafkaRecord false for a line of an HTTP request, whose key is always JSON
    * @throws DataException if the record is invalid, and so changes nothing
    */
-  public void decode(long recordKey, long value) {
+  public void decode(long recordKey, long value, boolean isKafkaRecord) {
+    isKeyRaw = hasRawKafkaKeys && isKafkaRecord;
     formerKey = NO_KEY;
     if (value < 0) {
       decodeTombstone(recordKey);
@@ -128,7 +133,7 @@ public final class ChangeDecoder {
       throw new DataException("the record deletes a row, but has no key");
     }
     try {
-      key = keys.decodeRecordKey(recordKey);
+      key = isKeyRaw ? keys.decodeRawKey(recordKey) : keys.decodeRecordKey(recordKey);
       row = NO_ROW;
     } catch (DataException e) {
       int length = Math.min(ByteArena.getLength(recordKey), MAX_QUOTED_KEY_BYTES);

@@ -12,7 +12,6 @@ import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -21,8 +20,6 @@ import java.util.stream.IntStream;
  */
 public final class KeyDecoder {
   static final int MAX_KEY_BYTES = 64 << 10;
-
-  private static final Pattern NUMBER = Pattern.compile(" *[+-]?\\d+ *");
 
   private final ByteArena arena;
   private final JsonCursor cursor;
@@ -56,7 +53,7 @@ public final class KeyDecoder {
     return arena.getString(new KeyDecoder(table, arena).decodeRecordKey(arena.getSliceFrom(0)));
   }
 
-  /** Reads the key of a Kafka record, which is any bytes. */
+  /** Reads the key of a Kafka record as JSON, or else as text. It may be any bytes. */
   long decodeRecordKey(long recordKey) {
     if (ByteArena.getLength(recordKey) > ChangeDecoder.MAX_ROW_BYTES) {
       throw new DataException("the key exceeds " + MAX_KEY_BYTES + " bytes");
@@ -74,16 +71,32 @@ public final class KeyDecoder {
     if (json >= 0 && (kind != TypeKind.STRING || cursor.getFirstByte(json) == '"')) {
       return decodeScalar(json);
     }
-    int length = ByteArena.getLength(key);
-    if ((kind == TypeKind.INT || kind == TypeKind.BIGINT)
-        && (length == Integer.BYTES || length == Long.BYTES)
-        && !NUMBER.matcher(arena.getString(key)).matches()) {
-      // Kafka's IntegerSerializer and LongSerializer write big-endian bytes.
-      ByteBuffer bytes = ByteBuffer.wrap(arena.getArray(), ByteArena.getOffset(key), length);
-      vectors[0].setLong(0, length == Integer.BYTES ? bytes.getInt() : bytes.getLong());
-      return appendKey(vectors);
+    try {
+      return decodeScalar(quoteText(key));
+    } catch (DataException e) {
+      throw kind == TypeKind.INT || kind == TypeKind.BIGINT
+          ? new DataException(
+              e.getReason() + "; for IntegerSerializer or LongSerializer set 'key.format' = 'raw'")
+          : e;
     }
-    return decodeScalar(quoteText(key));
+  }
+
+  /** Reads the key of a Kafka record that is a big-endian integer, or the bytes of a string. */
+  long decodeRawKey(long key) {
+    int start = ByteArena.getOffset(key);
+    int length = ByteArena.getLength(key);
+    if (vectors[0].type.kind() == TypeKind.STRING) {
+      if (length > MAX_KEY_BYTES || !JsonOutput.isUtf8(arena.getArray(), start, length)) {
+        throw new DataException("the key is not UTF-8 of at most " + MAX_KEY_BYTES + " bytes");
+      }
+      vectors[0].setRaw(0, key);
+    } else if (length == Integer.BYTES || length == Long.BYTES) {
+      ByteBuffer bytes = ByteBuffer.wrap(arena.getArray(), start, length);
+      vectors[0].setLong(0, length == Integer.BYTES ? bytes.getInt() : bytes.getLong());
+    } else {
+      throw new DataException("with 'key.format' = 'raw', the key must have 4 or 8 bytes");
+    }
+    return appendKey(vectors);
   }
 
   /** Reads the key columns from the members of a valid object. */
