@@ -214,10 +214,8 @@ final class EntryAppender {
     SequencerState state = replica.getState();
     long boundaryMillis =
         state.getWindows().getNextBoundary(Math.max(state.getTimeMillis(), lastTimeMillis));
-    // The part of the current millisecond that has passed is not in timeMillis.
     long boundaryNanos =
-        TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis)
-            - Math.floorMod(nowNanos, 1_000_000);
+        TimeUnit.MILLISECONDS.toNanos(Math.min(boundaryMillis, timeMillis + 1_000) - timeMillis);
     if (byteBudget.isExceeded()) {
       // An overlapping request would repeat the large entry.
       return inFlightCount == 0 ? 0 : MAX_IDLE_NANOS;
