@@ -406,3 +406,4 @@ A rehearsal of `e1e68c2` on three nodes failed `RECOVERY`, with stalls of single
 After that follower was killed, its partition got no row for the remaining 49 s. Since `4c95ddc`, only consumers that send a leader epoch are redirected, and all partitions continued in the same test.
 
 **`bbaee236` kept all 23 promises on an idle machine**, with fault seed 376417: 249 faults, 12,811,260 acknowledged events and 73 changes of the leader. The latest window was 10.1 s late, and the longest stall of one client was 11.6 s.
+`075a87a3`, with a `HOP`, a `CUMULATE` and a distinct count in the schema, kept all 23 in a campaign of 480 s on a busy machine. The campaign has no zones, keyed tables or joins.

@@ -142,3 +142,40 @@ Its p50 at normal load was 74 / 77 / 65 against 62 / 63 / 69, and its nodes used
 Starved nodes now lose work by the lateness of their timers, and the steps in series are shorter. Both gain in the simulator and under injected stalls, which have neither real steal time nor the full rate.
 Does the burst's p99 fall below 500 ms on machines as they come, and which phase holds the slowest events then?
 After the first answers, the same question stands for the changes to the onset: does a step, or the death of the leader or of all workers, stay below 500 ms when workers start on hosts of their own?
+
+## The third table: after the work on slow nodes, tasks and the steps in series
+
+Three reference clusters, taken as they came, with `--warm-up 20 --lead 10 --hold 60 --tail 2`. "Before" is `bbaee236`. Runs are in their order, and every row was exact.
+Steal time changes from run to run on the same machines, so no pair had equal conditions.
+
+| Cluster | Build | Steal time of the four worst nodes | p50 | p99 | First 10 s | Worst window | Acknowledgement p99 | Slowest 1%: acknowledgement, last tasks, result commit |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `79b02bac`, before the changes to tasks | 14, 10, 8, 4 | 187 | 405 | 442 | 314 | 135 | 243, 139, 60 |
+| 1 | Before | 41, 32, 11, 4 | 222 | 498 | 507 | 370 | 216 | 257, 95, 118 |
+| 2 | `f08c01df` | 26, 9, 5, 3 | 154 | 372 | 709 | 668 | 172 | 89, 58, 82 |
+| 2 | Before | 36, 34, 30, 6 | 377 | 1,372 | 1,099 | 1,208 | 578 | 472, 358, 536 |
+| 3 | `5aa1b5a0` | 42, 30, 18, 16 | 231 | 1,079 | 1,246 | 463 | 788 | 952, 167, 69 |
+| 3 | Before | 37, 23, 17, 8 | 292 | 640 | 580 | 560 | 195 | 181, 201, 127 |
+| 3 | `fd0a4ad1` | 39, 23, 14, 14 | 203 | 808 | 480 | 701 | 255 | 218, 411, 138 |
+| 3 | `fd0a4ad1` | 42, 36, 35, 19 | 484 | 1,972 | 1,958 | 840 | 1,376 | 1,496, 388, 89 |
+
+**The median fell in all three adjacent pairs, and the p99 is not shown to have fallen.** At normal load the p50 was 94 to 134, against 147 to 159.
+With four or five starved nodes, acknowledgements were later than in any run of the earlier build, whose worst p99 was 578. That may be a regression, for which there are three suspects, none tested:
+
+1. Only two of eight nodes can be without work. In the third cluster's first run, nodes 0, 2 and 7 exchanged those two positions seven times during the load, and each exchange gave a starved node all its work at once.
+2. Late input now costs a node one step per second, and cost all its work before. In that run, node 5 had late acknowledgements and kept its full share.
+3. The limit on the hedge timeout sends more copies, and the announcements of lost partitions cause more retries. Both add load to nodes that are saturated.
+
+A loaded node needs 2.2 of its 4 cores, and 2.6 when two others are without work. So with 35% steal time it is saturated, and shares in proportion to capacity, or less CPU per byte, must replace sparing whole nodes.
+
+| A step, and three faults at the peak | Steal time | Step | Workers killed | Leader stalled | Leader killed | p50 | p99 |
+|---|---|---|---|---|---|---|---|
+| Cluster 2, `f08c01df` | 38, 6, 4, 2 | 1,017 | 767 | 782 | 540 | 134 | 830 |
+| Cluster 3, `5aa1b5a0` | 28, 26, 17, 5 | 953 | 685 | 1,228 | 837 | 197 | 1,274 |
+| Cluster 3, before | 59, 32, 14, 12 | 819 | 889 | 1,286 | 538 | 371 | 1,399 |
+
+All of these windows of the new build waited for [last tasks](last-tasks.md), and **no gain is shown** in any of the four. At 10 million pre-encoded `counts` events/s, 8.4 million were accepted, with an acknowledgement p99 of 6.6 s on one node.
+One further run failed at its start, because an option was given twice.
+
+Appending the closing entry on the exact millisecond (`9370ef43`) was reverted. With it, two cases of `SlowNodeTest` exceeded their limits: a commit gap of 52 ms against 50, and 9 changes of the leader against 6.
+A shift of less than a millisecond should not do that, so those limits probably hold only for some random schedules, and lossy links deserve a run over many seeds.

@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeduplicationTest {
   private final SequencerFixture sequencer = new SequencerFixture();
@@ -83,6 +84,18 @@ class DeduplicationTest {
     IntStream.range(0, 20)
         .forEach(sequence -> sequencer.append(forKafka(1, 0, sequence), 1, sequence));
     assertThat(sequencer.append(forKafka(1, 0, 2), 1, 2).status()).isEqualTo(Status.PAST_SEQUENCE);
+  }
+
+  /** A Java producer sends four successors before a redirect to the same node, and four after it. */
+  @Test
+  @ExpectedToFail(
+      value = "K7: a producer's history has 8 batches, and a redirected batch needs 9",
+      withExceptions = AssertionError.class)
+  void remembersARedirectedBatchBehindEightSuccessors() {
+    IntStream.rangeClosed(0, 8)
+        .forEach(sequence -> sequencer.append(forKafka(1, 0, sequence), 1, sequence));
+
+    assertThat(sequencer.append(forKafka(1, 0, 0), 1, 0).status()).isEqualTo(Status.DUPLICATE);
   }
 
   @Test
