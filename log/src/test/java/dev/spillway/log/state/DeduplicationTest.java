@@ -86,7 +86,9 @@ class DeduplicationTest {
     assertThat(sequencer.append(forKafka(1, 0, 2), 1, 2).status()).isEqualTo(Status.PAST_SEQUENCE);
   }
 
-  /** A Java producer sends four successors before a redirect to the same node, and four after it. */
+  /**
+   * A Java producer sends four successors before a redirect to the same node, and four after it.
+   */
   @Test
   @ExpectedToFail(
       value = "K7: a producer's history has 8 batches, and a redirected batch needs 9",
