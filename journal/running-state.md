@@ -21,7 +21,7 @@ An uncommitted pane changes only the index, and leaves its groups marked as stal
 
 ## Aggregates without an inverse
 
-[The experiment](../experiments/sliding-maximum/README.md) slides `MAX` over 3,600 steps of 5,000 events, on bare arrays. The memory is in addition to the panes. The range is over three runs, except in the last row.
+The experiment in `experiments/sliding-maximum` slides `MAX` over 3,600 steps of 5,000 events, on bare arrays. The memory is in addition to the panes. The range is over three runs, except in the last row.
 
 | Input | Two stacks | Monotonic queues | Tree of seconds and minutes |
 |---|---|---|---|
