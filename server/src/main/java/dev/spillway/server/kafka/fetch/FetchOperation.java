@@ -152,10 +152,17 @@ final class FetchOperation {
   private void awaitMemory(PartitionRead partition, Reservation reservation) {
     CompletableFuture<Void> grant = reservation.acquire();
     var _ = response.whenComplete((_, _) -> grant.cancel(false));
+    var _ = grant.thenRunAsync(() -> repeatRead(partition), eventLoop);
+  }
+
+  /** The first read's response bytes were released for the wait, so they are reserved again. */
+  private void repeatRead(PartitionRead partition) {
+    int reservedBytes = session.reserveResponseBytes(partition.getRequestedBytes());
     var _ =
-        grant
-            .thenComposeAsync(_ -> partition.repeatRead(node, memory, decompress), eventLoop)
-            .thenRunAsync(this::sendResponse, eventLoop);
+        partition
+            .repeatRead(node, reservedBytes, memory, decompress)
+            .thenRunAsync(this::sendResponse, eventLoop)
+            .whenCompleteAsync((_, _) -> session.releaseResponseBytes(reservedBytes), eventLoop);
   }
 
   private void discardResults() {

@@ -134,9 +134,10 @@ final class PartitionRead {
   }
 
   /** Repeats the latest read, with the denied reservation, which the caller has acquired. */
-  CompletableFuture<?> repeatRead(NodeService node, FetchMemory memory, boolean decompress) {
+  CompletableFuture<?> repeatRead(
+      NodeService node, int availableBytes, FetchMemory memory, boolean decompress) {
     reservation = deniedReservation;
-    return read(node, maxBytes, memory, decompress);
+    return read(node, Math.min(maxBytes, availableBytes), memory, decompress);
   }
 
   /** The caller must release the reservation. */
