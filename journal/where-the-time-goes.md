@@ -180,3 +180,10 @@ One further run failed at its start, because an option was given twice.
 Appending the closing entry on the exact millisecond (`9370ef43`) was reverted. With it, two cases of `SlowNodeTest` exceeded their limits: a commit gap of 52 ms against 50, and 9 changes of the leader against 6.
 A shift of less than a millisecond should not do that, so those limits probably hold only for some random schedules, and lossy links deserve a run over many seeds.
 `RepeatedWorkTest` also failed with that commit, and without a stall: a node's random restart took 13.6 s, so the last event fell into a minute that ended after the run's limit of 40 s.
+
+## Fourth question for separate machines
+
+The third table leaves a possible regression of the acknowledgements, and one machine has neither real steal time nor a node's full rate.
+
+1. Does moving work from starved nodes shorten or lengthen the tail there? A `log.node-timeout-ms` of 5,000 almost turns it off.
+2. On which threads, methods and connections does a node spend its 2.2 cores and 85 MB/s?
