@@ -18,8 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Status#RENUMBERED}.
  */
 final class ProducerHistory {
-  /** Clients keep five batches in flight, and the Java client can retry a slightly older one. */
-  private static final int KAFKA_BATCH_COUNT = 8;
+  /**
+   * Clients keep five batches in flight. The Java client can send four successors before a batch is
+   * redirected and four behind its retry, which is never redirected.
+   */
+  private static final int KAFKA_BATCH_COUNT = 9;
+
+  private static final int VERSION_8_KAFKA_BATCH_COUNT = 8;
 
   private static final int MAX_EARLIER_NODE_COUNT = 2;
 
@@ -49,7 +54,7 @@ final class ProducerHistory {
   private static final int FIELD_COUNT = 5;
   private static final int VERSION_3_FIELD_COUNT = 4;
 
-  private final int maxRingLength;
+  private final ProducerKey.Kind kind;
   private final @Nullable SourceState source;
 
   /** It grows on demand, because a short-lived producer sends one batch. */
@@ -79,14 +84,18 @@ final class ProducerHistory {
   private long gapKey;
 
   ProducerHistory(ProducerKey.Kind kind) {
-    int capacity =
+    this.kind = kind;
+    source = kind == ProducerKey.Kind.SOURCE ? new SourceState() : null;
+  }
+
+  private int getMaxRingLength(int entryVersion) {
+    int batchCount =
         switch (kind) {
-          case KAFKA -> KAFKA_BATCH_COUNT;
+          case KAFKA -> entryVersion > 8 ? KAFKA_BATCH_COUNT : VERSION_8_KAFKA_BATCH_COUNT;
           case SEQUENCED -> SEQUENCED_BATCH_COUNT;
           case KEYED, SOURCE, ANONYMOUS -> 1;
         };
-    maxRingLength = capacity * FIELD_COUNT;
-    source = kind == ProducerKey.Kind.SOURCE ? new SourceState() : null;
+    return batchCount * FIELD_COUNT;
   }
 
   /** Estimates the heap that this history and its map entry take. */
@@ -97,8 +106,8 @@ final class ProducerHistory {
   }
 
   /** Returns whether recording {@code key} may enlarge this history. */
-  boolean mayGrow(ProducerKey key) {
-    return rememberedCount * FIELD_COUNT < maxRingLength
+  boolean mayGrow(ProducerKey key, int entryVersion) {
+    return rememberedCount * FIELD_COUNT < getMaxRingLength(entryVersion)
         || (source != null && source.mayGrow(key.getSourceRange()));
   }
 
@@ -260,9 +269,15 @@ final class ProducerHistory {
             + " is not stored yet");
   }
 
-  void record(BatchDescriptor batch, int incarnation, long baseOffset, long arrivalMillis) {
+  void record(
+      BatchDescriptor batch,
+      int incarnation,
+      long baseOffset,
+      long arrivalMillis,
+      int entryVersion) {
+    int maxRingLength = getMaxRingLength(entryVersion);
     if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
-      updateEarlierBatches(incarnation, arrivalMillis);
+      updateEarlierBatches(incarnation, arrivalMillis, maxRingLength);
     }
     if (source != null) {
       source.recordRange(batch.key().getSourceRange());
@@ -275,14 +290,14 @@ final class ProducerHistory {
     ring[nextSlot + OFFSET] = baseOffset;
     ring[nextSlot + ARRIVAL] = arrivalMillis;
     ring[nextSlot + VALUES] = packValues(batch);
+    rememberedCount = Math.max(rememberedCount, nextSlot / FIELD_COUNT + 1);
     nextSlot = (nextSlot + FIELD_COUNT) % maxRingLength;
-    rememberedCount = Math.min(rememberedCount + 1, maxRingLength / FIELD_COUNT);
     advance(batch);
     isEpochConfirmed = true;
     gapCount = 0;
   }
 
-  private void updateEarlierBatches(int incarnation, long nowMillis) {
+  private void updateEarlierBatches(int incarnation, long nowMillis, int maxRingLength) {
     if (earlierBatches.length > 0 && nowMillis - nodeChangeMillis > EARLIER_BATCH_MILLIS) {
       earlierBatches = NO_BATCHES;
     }

@@ -80,14 +80,14 @@ final class ProducerTable {
     AppendResult result = admit(batch, nextOffset, nowMillis);
     if (!batch.isRefused()) {
       Optional<AppendResult> refusal =
-          !history.mayGrow(batch.key()) || history.isUnused()
+          !history.mayGrow(batch.key(), entryVersion) || history.isUnused()
               ? Optional.empty()
               : memory.findRefusal(kind, batch.tableId(), false);
       if (refusal.isPresent()) {
         return refusal.get();
       }
       long oldBytes = history.getByteCount();
-      history.record(batch, incarnation, nextOffset, nowMillis);
+      history.record(batch, incarnation, nextOffset, nowMillis, entryVersion);
       memory.addBytes(kind, batch.tableId(), history.getByteCount() - oldBytes);
     } else if (history.isUnused() && !isKafka) {
       removeHistory(batch.tableId(), key);

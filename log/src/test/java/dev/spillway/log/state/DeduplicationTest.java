@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeduplicationTest {
   private final SequencerFixture sequencer = new SequencerFixture();
@@ -90,9 +89,6 @@ class DeduplicationTest {
    * A Java producer sends four successors before a redirect to the same node, and four after it.
    */
   @Test
-  @ExpectedToFail(
-      value = "K7: a producer's history has 8 batches, and a redirected batch needs 9",
-      withExceptions = AssertionError.class)
   void remembersARedirectedBatchBehindEightSuccessors() {
     IntStream.rangeClosed(0, 8)
         .forEach(sequence -> sequencer.append(forKafka(1, 0, sequence), 1, sequence));

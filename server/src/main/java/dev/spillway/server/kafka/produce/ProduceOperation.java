@@ -52,13 +52,17 @@ final class ProduceOperation {
     awaitOutcome(outcome, result -> reportOutcome(entry, result));
   }
 
-  /** Redirects the batch once it is stored or refused. Any other outcome is reported. */
+  /**
+   * Redirects the batch once it is stored or refused. Any other outcome is reported, also a
+   * duplicate: each redirect lets four more successors into the producer's limited history.
+   */
   void redirectAfterOutcome(
       Entry entry, CompletableFuture<AppendResult> outcome, ClusterMetadata metadata) {
     awaitOutcome(
         outcome,
         result -> {
-          if (result.isAcknowledged() || toError(result.status()) == Errors.NOT_ENOUGH_REPLICAS) {
+          if (result.status() == AppendResult.Status.COMMITTED
+              || toError(result.status()) == Errors.NOT_ENOUGH_REPLICAS) {
             redirectBatch(entry, metadata);
           } else {
             reportOutcome(entry, result);
