@@ -173,7 +173,7 @@ public final class AdmissionController implements Admission {
     for (PendingInterval interval : state.getWaitingViews().listActiveIntervals()) {
       if (interval instanceof StepWindow step
           && step.tableId() == table.id()
-          && step.endMillis() == oldestEndMillis
+          && step.getCloseMillis() == oldestEndMillis
           && step.getPanes().isEmpty()) {
         long rowCount =
             state
@@ -211,7 +211,8 @@ public final class AdmissionController implements Admission {
       if (!waitingViews.contains(interval.outputId())
           && !(interval instanceof StepWindow
               && stepBacklogs.isCatchingUp(interval.outputId().definitionId()))) {
-        endMillisByTableId.merge(interval.getWindow().tableId(), interval.endMillis(), Math::min);
+        endMillisByTableId.merge(
+            interval.getWindow().tableId(), interval.getCloseMillis(), Math::min);
       }
     }
     return endMillisByTableId;
@@ -235,7 +236,7 @@ public final class AdmissionController implements Admission {
     long oldestCount =
         log.getState().getWaitingViews().listActiveIntervals().stream()
             .filter(interval -> interval.getWindow().tableId() == table.id())
-            .filter(interval -> interval.endMillis() == oldestEndMillis)
+            .filter(interval -> interval.getCloseMillis() == oldestEndMillis)
             .mapToLong(PendingInterval::getRecordCount)
             .reduce(1, Math::max);
     long laterCount =

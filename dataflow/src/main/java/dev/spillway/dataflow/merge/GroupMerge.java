@@ -126,7 +126,7 @@ final class GroupMerge {
     this.isHedge = isHedge;
     context = dependencies.context;
     table = new MergeTable(context, thread, target, stage);
-    trace = DelayTrace.startAt(interval.endMillis());
+    trace = DelayTrace.startAt(interval.getCloseMillis());
     input = new Input();
   }
 
@@ -139,10 +139,12 @@ final class GroupMerge {
     if (isFinished || isSuspended) {
       return;
     }
-    if (!isClosed && interval.endMillis() <= context.getState().getTimeMillis()) {
+    if (!isClosed && interval.isClosed(context.getState().getTimeMillis())) {
       isClosed = true;
       closedAtMillis = context.getTimeMillis();
-      trace = trace.append(DelayTrace.Step.CLOSING_ENTRY, context.getLeaderId(), closedAtMillis);
+      trace =
+          DelayTrace.startAt(interval.getCloseMillis())
+              .append(DelayTrace.Step.CLOSING_ENTRY, context.getLeaderId(), closedAtMillis);
     }
     for (MergeInput part : input.parts) {
       part.poll(
@@ -217,7 +219,7 @@ final class GroupMerge {
     if (!isForwarded) {
       context.recordStage(
           StageMetrics.Stage.SLOWEST_NODE,
-          contribution.trace().timeMillis() - interval.endMillis());
+          contribution.trace().timeMillis() - interval.getCloseMillis());
     }
     if (isWholeUnit) {
       long waitMillis = input.requests.getWaitMillis(contribution.id().source());
@@ -399,7 +401,8 @@ final class GroupMerge {
       ContributionId id =
           new ContributionId(consumer, new Source.StageOutput(target.stageIndex(), target.group()));
       contributions.add(
-          new Contribution(id, interval.endMillis(), trace, output.spilledRows(), output.rows()));
+          new Contribution(
+              id, interval.getCloseMillis(), trace, output.spilledRows(), output.rows()));
     }
     dependencies.outbox.add(contributions);
   }

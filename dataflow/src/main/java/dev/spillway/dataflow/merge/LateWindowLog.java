@@ -47,7 +47,7 @@ final class LateWindowLog {
   /** Notes that {@code merge} still lacks {@code source}, which {@code nodeId} should send. */
   void recordWait(GroupMerge merge, Source source, int nodeId) {
     long nowMillis = context.getTimeMillis();
-    long delayMillis = nowMillis - merge.getInterval().endMillis();
+    long delayMillis = nowMillis - merge.getInterval().getCloseMillis();
     if (delayMillis > STALLED_MILLIS && nowMillis >= nextStallLogMillis) {
       nextStallLogMillis = nowMillis + STALLED_MILLIS;
       LOG.warn(

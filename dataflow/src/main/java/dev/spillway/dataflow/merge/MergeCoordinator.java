@@ -45,6 +45,7 @@ public final class MergeCoordinator {
   /** The same on every node, with each merge after those it waits for, so the first always runs. */
   private static final Comparator<GroupMerge> COMPLETION_ORDER =
       Comparator.comparing((GroupMerge merge) -> !merge.isFinished())
+          .thenComparingLong(merge -> merge.getInterval().getCloseMillis())
           .thenComparingLong(merge -> merge.getInterval().endMillis())
           .thenComparingInt(merge -> merge.getTarget().stageIndex())
           .thenComparingInt(merge -> merge.getTarget().outputId().encode())
@@ -148,7 +149,7 @@ public final class MergeCoordinator {
               interval.getGeneration(),
               interval.getSlices().stream().filter(Slice::isClosed).count(),
               interval.getPanes().stream().filter(PendingInterval::isComplete).count(),
-              interval.endMillis() <= timeMillis);
+              interval.isClosed(timeMillis));
       progressByInterval.put(interval, progress);
       if (isNewMembership || !progress.equals(previous.get(interval))) {
         openOwnMerges(interval, !isNewMembership);

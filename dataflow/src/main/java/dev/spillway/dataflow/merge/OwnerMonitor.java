@@ -73,7 +73,7 @@ final class OwnerMonitor {
   void recordHeartbeat(int nodeId, long timeMillis) {
     watches.forEach(
         (interval, watch) -> {
-          if (timeMillis >= interval.endMillis()) {
+          if (interval.isClosed(timeMillis)) {
             watch.silentPollsByOwnerId.remove(nodeId);
           }
         });

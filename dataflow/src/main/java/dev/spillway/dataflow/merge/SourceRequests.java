@@ -169,7 +169,7 @@ final class SourceRequests {
     }
     if (wait.hedgeMillis == Long.MAX_VALUE
         && (waitMillis >= STRAGGLER_TIMEOUT_MILLIS || isStraggler(gap, gaps))) {
-      long leadMillis = stage.getInterval().getWindow().endMillis() - gap.sliceEndMillis;
+      long leadMillis = stage.getInterval().getWindow().getCloseMillis() - gap.sliceEndMillis;
       long expectedMillis = Math.max(waitMillis, history.getTypicalWaitMillis(target.outputId()));
       wait.hedgeMillis =
           wait.startMillis

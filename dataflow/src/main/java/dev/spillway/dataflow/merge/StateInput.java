@@ -41,7 +41,7 @@ final class StateInput implements MergeInput, StepListener {
 
   @Override
   public void poll(SourceListener unused) {
-    if (request == null && step.endMillis() <= context.getState().getTimeMillis()) {
+    if (request == null && step.isClosed(context.getState().getTimeMillis())) {
       request = replica.requestStep(step, this);
     }
   }

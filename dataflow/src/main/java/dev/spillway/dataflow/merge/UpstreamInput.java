@@ -17,11 +17,11 @@ final class UpstreamInput implements MergeInput {
 
   @Override
   public void poll(SourceListener listener) {
-    long endMillis = upstream.getInterval().endMillis();
-    if (!hasListedSources && endMillis <= context.getState().getTimeMillis()) {
+    long closeMillis = upstream.getInterval().getCloseMillis();
+    if (!hasListedSources && closeMillis <= context.getState().getTimeMillis()) {
       hasListedSources = true;
       for (int group = 0; group < upstream.getGroupCount(); group++) {
-        listener.onSource(new Source.StageOutput(upstream.getIndex(), group), endMillis, 0);
+        listener.onSource(new Source.StageOutput(upstream.getIndex(), group), closeMillis, 0);
       }
     }
   }

@@ -244,7 +244,7 @@ public final class StateReplica {
     StepWindow window = log.findWindow(step).orElse(null);
     if (window == null
         || requests.containsKey(step.startMillis())
-        || step.endMillis() > context.getState().getTimeMillis()) {
+        || !window.isClosed(context.getState().getTimeMillis())) {
       return false;
     }
     int ownGroup = getGroup(window);

@@ -108,7 +108,7 @@ public record LostInput(SequencerState state) {
     return state.getChunks().hasUnreadableChunks(state.getMembership())
         ? state.getWindows().getPendingWindows().stream()
             .flatMap(PendingWindow::streamIntervals)
-            .filter(interval -> interval.endMillis() <= state.getTimeMillis())
+            .filter(interval -> interval.isClosed(state.getTimeMillis()))
         : Stream.empty();
   }
 
@@ -125,7 +125,7 @@ public record LostInput(SequencerState state) {
       return Damage.NONE;
     }
     if (interval instanceof StepWindow step
-        && state.getTimeMillis() - step.endMillis() > MAX_STEP_DELAY_MILLIS
+        && state.getTimeMillis() - step.getCloseMillis() > MAX_STEP_DELAY_MILLIS
         && findLostSegment(step).isPresent()) {
       return Damage.INPUT;
     }

@@ -21,8 +21,9 @@ import java.util.stream.Stream;
  * A span of one output's input that is merged and committed as a whole: its slices, its stages and
  * their results so far. It exists from its first input until its window is published.
  *
- * <p>It is <em>open</em> until the sequencer's time reaches its end, and then <em>closed</em>: its
- * input is final, and results can commit. It is <em>complete</em> once it has all that it needs.
+ * <p>It is <em>open</em> until the sequencer's time reaches {@link #getCloseMillis}, and then
+ * <em>closed</em>: its input is final, and results can commit. It is <em>complete</em> once it has
+ * all that it needs.
  *
  * <p>The groups of all committing stages are numbered together, as <em>result groups</em>. A view
  * with 3 key groups has its rows in groups 0 to 2, and its own dead letters from group 3.
@@ -31,6 +32,10 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   private final IntervalId id;
   private final long startMillis;
   private long endMillis;
+
+  /** It is empty if the interval closes at its end. */
+  private Optional<Long> closeMillis = Optional.empty();
+
   private KeyGroups keyGroups;
   private final List<Slice> slices = new ArrayList<>();
   private final WindowResults results = new WindowResults();
@@ -70,6 +75,24 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
 
   public long endMillis() {
     return endMillis;
+  }
+
+  /**
+   * Returns the sequencer's time at which it closes, or the highest long while that is unknown. It
+   * is its end, unless its bounds are not arrival times.
+   */
+  public long getCloseMillis() {
+    return closeMillis.orElse(endMillis);
+  }
+
+  /** Returns whether its input is final at the sequencer's time {@code nowMillis}. */
+  public boolean isClosed(long nowMillis) {
+    return getCloseMillis() <= nowMillis;
+  }
+
+  /** Makes it close at another time than its end. */
+  void setCloseMillis(long timeMillis) {
+    closeMillis = Optional.of(timeMillis);
   }
 
   /** Returns the {@code window_start} of its rows. A step's window starts before the step. */
@@ -321,6 +344,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   void writeProgress(WireWriter writer) {
     writer.writeVarLong(releasedRecordCount).writeVarInt(generation).writeBoolean(isComplete);
     writer.writeBoolean(isSkipped).writeList(results.listChunks(), CommandCodec::write);
+    writer.writeOptional(closeMillis, (millis, output) -> output.writeVarLong(millis));
   }
 
   void readProgress(WireReader reader) {
@@ -329,6 +353,8 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     isComplete = reader.readBoolean();
     isSkipped = reader.getVersion() > 8 && reader.readBoolean();
     readChunks(reader).forEach(results::add);
+    closeMillis =
+        reader.getVersion() > 8 ? reader.readOptional(WireReader::readVarLong) : Optional.empty();
     if (reader.getVersion() <= 8 && !(this instanceof DeadLetterWindow)) {
       // Every interval had a list of its views' dead letters, which was empty for the others.
       reader.readCount();

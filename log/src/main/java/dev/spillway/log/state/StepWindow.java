@@ -73,7 +73,7 @@ public final class StepWindow extends ViewWindow {
 
   /** A step that is open has no results, so it can follow a new placement. */
   void updatePlacement(StatePlacement next, long nowMillis) {
-    if (nowMillis < endMillis() && findClosingPane().isEmpty()) {
+    if (!isClosed(nowMillis) && findClosingPane().isEmpty()) {
       placement = next;
       setKeyGroups(next.keyGroups(), StageGraph.forWindow(view()));
     }

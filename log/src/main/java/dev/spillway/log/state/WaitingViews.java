@@ -75,7 +75,7 @@ public final class WaitingViews {
   private boolean isLate(int viewId, long nowMillis) {
     return windows.findOutput(new OutputId.Rows(viewId)).stream()
         .flatMap(output -> output.listIncompleteIntervals(0).stream())
-        .anyMatch(interval -> nowMillis - interval.endMillis() > MAX_INPUT_AGE_MILLIS);
+        .anyMatch(interval -> nowMillis - interval.getCloseMillis() > MAX_INPUT_AGE_MILLIS);
   }
 
   void restore(WireReader reader) {

@@ -618,7 +618,7 @@ public final class WindowTable {
     if (interval == null
         || interval.isComplete()
         || interval.getGeneration() != header.generation()
-        || interval.endMillis() > nowMillis
+        || !interval.isClosed(nowMillis)
         || header.group() >= interval.getResultGroupCount()
         || interval.hasResult(header.group())
         || !interval.acceptsRecordCount(header.group(), header.recordCount())
