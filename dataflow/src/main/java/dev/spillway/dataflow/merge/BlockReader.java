@@ -11,28 +11,39 @@ import dev.spillway.log.state.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the {@link SpilledRows} of one merge's contributions, one block at a time, each once. */
+/**
+ * Reads the {@link SpilledRows} of one merge's contributions, each block once. One batch of blocks
+ * is in flight at a time. Each spill writes a block for every view of its scan, so a small view can
+ * have hundreds of tiny blocks, which must not cost a round trip each.
+ */
 final class BlockReader {
   private static final long FIRST_RETRY_MILLIS = 100;
 
   /** They take about 15 s. */
   private static final int MAX_RETRY_COUNT = 12;
 
+  /** A batch takes further blocks while it is below both limits. */
+  private static final int MAX_BATCH_BYTES = 64 << 10;
+
+  private static final int MAX_BATCH_BLOCK_COUNT = 256;
+
   private final NodeContext context;
   private final Exchange exchange;
   private final MergeTable table;
   private final Deque<BlockId> unreadIds = new ArrayDeque<>();
 
-  /** Null until the first unread block is requested. */
+  /** The blocks that wait for memory or are requested. */
+  private final Set<BlockId> batchIds = new LinkedHashSet<>();
+
+  /** Null until the batch is requested. */
   private @Nullable Backoff backoff;
 
-  /** Whether the first unread block waits for memory or is requested. */
-  private boolean isReading;
-
-  /** Frees the memory of that block once it is merged. */
+  /** Frees the memory of the batch once it is merged. */
   private Runnable onAdded = () -> {};
 
   private int retryCount;
@@ -55,7 +66,7 @@ final class BlockReader {
   }
 
   boolean isFinished() {
-    return unreadIds.isEmpty();
+    return unreadIds.isEmpty() && batchIds.isEmpty();
   }
 
   /** Returns whether a block is lost. Another computation has other blocks, so none can follow. */
@@ -63,47 +74,65 @@ final class BlockReader {
     return hasFailed;
   }
 
-  /** Sends the request that is due. */
+  /** Sends the requests that are due. */
   void poll() {
-    BlockId id = unreadIds.peekFirst();
-    if (id == null) {
-      return;
+    if (batchIds.isEmpty() && !unreadIds.isEmpty() && table.canStartRead()) {
+      table.startRead(fillBatch(), this::requestBatch);
     }
-    Optional<Member> holder = context.getMembership().findByIncarnation(id.incarnation());
-    long nowMillis = context.getMonotonicMillis();
-    if (holder.isEmpty() || retryCount > MAX_RETRY_COUNT) {
+
+    if (retryCount > MAX_RETRY_COUNT || batchIds.stream().anyMatch(id -> findHolder(id).isEmpty())) {
       hasFailed = true;
-    } else if (!isReading) {
-      if (table.canStartRead()) {
-        isReading = true;
-        table.startRead(id.block().length(), done -> requestBlock(holder.get(), id, done));
-      }
-    } else if (backoff != null && backoff.tryRetry(nowMillis)) {
+    } else if (backoff != null && backoff.tryRetry(context.getMonotonicMillis())) {
       retryCount++;
-      exchange.requestBlock(holder.get().nodeId(), id);
+      sendRequests();
     }
   }
 
-  private void requestBlock(Member holder, BlockId id, Runnable done) {
+  /** Returns the size of the batch in bytes. */
+  private long fillBatch() {
+    long byteCount = 0;
+    while (!unreadIds.isEmpty()
+        && byteCount < MAX_BATCH_BYTES
+        && batchIds.size() < MAX_BATCH_BLOCK_COUNT) {
+      BlockId id = unreadIds.removeFirst();
+      batchIds.add(id);
+      byteCount += id.block().length();
+    }
+    return byteCount;
+  }
+
+  private void requestBatch(Runnable done) {
     onAdded = done;
     backoff = new Backoff(context.getMonotonicMillis(), FIRST_RETRY_MILLIS);
-    exchange.requestBlock(holder.nodeId(), id);
+    sendRequests();
+  }
+
+  private void sendRequests() {
+    for (BlockId id : batchIds) {
+      findHolder(id).ifPresent(holder -> exchange.requestBlock(holder.nodeId(), id));
+    }
+  }
+
+  private Optional<Member> findHolder(BlockId id) {
+    return context.getMembership().findByIncarnation(id.incarnation());
   }
 
   /** {@code rows} is empty if the holder has lost the block. */
   void receiveBlock(BlockId id, ByteBuffer rows) {
-    if (backoff == null || !id.equals(unreadIds.peekFirst())) {
+    if (backoff == null || !batchIds.contains(id)) {
       return;
     }
     if (!rows.hasRemaining()) {
       hasFailed = true;
       return;
     }
-    unreadIds.removeFirst();
-    backoff = null;
+
+    batchIds.remove(id);
     retryCount = 0;
-    isReading = false;
     table.add(rows, false);
-    onAdded.run();
+    if (batchIds.isEmpty()) {
+      backoff = null;
+      onAdded.run();
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.spillway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.spillway.simulator.checker.InvariantViolation;
 import dev.spillway.simulator.cluster.Fault;
 import dev.spillway.simulator.cluster.Scenario;
 import java.util.EnumSet;
@@ -10,7 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed; journal/simulator.md explains each. A seed fixes the scenario, but its
@@ -84,9 +82,6 @@ class RegressionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "P3: a view with panes falls more than 4 s behind the other views of its table",
-      withExceptions = InvariantViolation.class)
   void fiveNodeSeedPassesWithItsOriginalFaults() {
     new Simulation(Scenario.fromSeed(FIVE_NODE_SEED, listLaterFaults(FIVE_NODE_SEED))).run(null);
   }
