@@ -1,8 +1,10 @@
-"""Imitates the steal time of virtual machines by stopping each machine's processes for random intervals."""
+"""Imitates the steal time of virtual machines, by stopping their processes or occupying their CPUs for random intervals."""
 
+import multiprocessing
+import os
 import random
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -25,15 +27,23 @@ class StalledMachine:
     list_pids: Callable[[], list]
 
     def stall_repeatedly(self, generator, has_ended):
-        # This fits that run's counts of stalls above 20, 50 and 100 ms: the mean is 8 ms at a share of 56%.
-        mean_stall_seconds = 0.002 + 0.011 * self.stall_share
-        mean_run_seconds = mean_stall_seconds * (1 - self.stall_share) / self.stall_share
         pids, refresh_time = [], 0
-        while not has_ended.wait(generator.expovariate(1 / mean_run_seconds)):
+        for run_seconds, stall_seconds in draw_stalls(self.stall_share, generator):
+            if has_ended.wait(run_seconds):
+                return
             if time.monotonic() > refresh_time:
                 pids, refresh_time = self.list_pids(), time.monotonic() + REFRESH_INTERVAL_SECONDS
-            seconds = min(MAX_STALL_SECONDS, generator.expovariate(1 / mean_stall_seconds))
-            pause_processes(pids, seconds)
+            pause_processes(pids, stall_seconds)
+
+
+def draw_stalls(stall_share, generator):
+    """Yields the seconds until each stall, and its length."""
+    # This fits that run's counts of stalls above 20, 50 and 100 ms: the mean is 8 ms at a share of 56%.
+    mean_stall_seconds = 0.002 + 0.011 * stall_share
+    mean_run_seconds = mean_stall_seconds * (1 - stall_share) / stall_share
+    while True:
+        run_seconds = generator.expovariate(1 / mean_run_seconds)
+        yield run_seconds, min(MAX_STALL_SECONDS, generator.expovariate(1 / mean_stall_seconds))
 
 
 def list_machines(cluster, seed):
@@ -68,6 +78,37 @@ def inject_stalls(machines, seed):
     return run_in_background(
         partial(machine.stall_repeatedly, random.Random(f"{seed} {machine.label}")) for machine in machines
     )
+
+
+@contextmanager
+def steal_cpu_time(stall_share, start_time, end_time, seed):
+    """Takes all CPUs for `stall_share` of the time between two epoch seconds, also from the kernel's threads. Needs root."""
+    context = multiprocessing.get_context("spawn")
+    processes = [
+        context.Process(target=_occupy_cpu, args=(cpu, stall_share, start_time, end_time, seed), daemon=True)
+        for cpu in (os.sched_getaffinity(0) if stall_share else ())
+    ]
+    for process in processes:
+        process.start()
+    yield
+    for process in processes:
+        process.join()
+        if process.exitcode:
+            raise RuntimeError(f"the process that imitates steal time exited with code {process.exitcode}")
+
+
+def _occupy_cpu(cpu, stall_share, start_time, end_time, seed):
+    """All CPUs stall together, because the scheduler would otherwise move the threads, which it cannot under steal time."""
+    os.sched_setaffinity(0, {cpu})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    stall_end_time = start_time
+    for run_seconds, stall_seconds in draw_stalls(stall_share, random.Random(seed)):
+        time.sleep(max(0, stall_end_time + run_seconds - time.time()))
+        stall_end_time += run_seconds + stall_seconds
+        if stall_end_time > end_time:
+            return
+        while time.time() < stall_end_time:
+            pass
 
 
 def _list_child_pids(pid):

@@ -80,7 +80,8 @@ final class BlockReader {
       table.startRead(fillBatch(), this::requestBatch);
     }
 
-    if (retryCount > MAX_RETRY_COUNT || batchIds.stream().anyMatch(id -> findHolder(id).isEmpty())) {
+    if (retryCount > MAX_RETRY_COUNT
+        || batchIds.stream().anyMatch(id -> findHolder(id).isEmpty())) {
       hasFailed = true;
     } else if (backoff != null && backoff.tryRetry(context.getMonotonicMillis())) {
       retryCount++;
