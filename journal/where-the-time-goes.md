@@ -187,3 +187,5 @@ The third table leaves a possible regression of the acknowledgements, and one ma
 
 1. Does moving work from starved nodes shorten or lengthen the tail there? A `log.node-timeout-ms` of 5,000 almost turns it off.
 2. On which threads, methods and connections does a node spend its 2.2 cores and 85 MB/s?
+3. What do the leader's health signals show when four or five nodes are starved? Steal time cannot be ordered, so real-time processes take those shares of the nodes' CPUs.
+4. What limits 64 nodes at 24 million events/s? One machine has neither the cores nor the memory for them.
