@@ -32,7 +32,8 @@ final class UdfRemover {
         aggregates,
         view.having(),
         view.topK(),
-        view.outputs());
+        view.outputs(),
+        view.shape());
   }
 
   private static Unnest rewrite(Unnest unnest) {

@@ -43,14 +43,16 @@ public final class Combiner {
     tables = new GroupTables(plan);
     for (int index = 0; index < plan.views().size(); index++) {
       ViewDefinition view = plan.views().get(index);
-      totalsByOutputId.put(view.id(), new Totals(tables.getTable(index)));
+      totalsByOutputId.put(
+          view.id(),
+          new Totals(view.isRowStream() ? RowBlocks.forRowStream() : tables.getTable(index)));
       totalsByOutputId.put(-view.id(), createDeadLetterTotals());
     }
     totalsByOutputId.put(-plan.table().id(), createDeadLetterTotals());
   }
 
   private static Totals createDeadLetterTotals() {
-    return new Totals(new DeadLetterBlocks());
+    return new Totals(RowBlocks.forDeadLetters());
   }
 
   /**
@@ -64,7 +66,7 @@ public final class Combiner {
     tables.mergeSections(sections.stream().map(EncodedState::state).toList());
     for (EncodedState section : sections) {
       Totals totals = getTotals(section.outputId());
-      if (section.outputId() < 0) {
+      if (totals.state instanceof RowBlocks) {
         totals.state.merge(section.state());
       }
       totals.deadLetterCount += section.deadLetterCount();
@@ -122,8 +124,8 @@ public final class Combiner {
     for (int index = 0; index < plan.views().size(); index++) {
       byteCount += tables.getOwnMemoryBytes(index);
     }
-    for (var entry : totalsByOutputId.entrySet()) {
-      byteCount += entry.getKey() < 0 ? entry.getValue().state.getMemoryBytes() : 0;
+    for (Totals totals : totalsByOutputId.values()) {
+      byteCount += totals.state instanceof RowBlocks blocks ? blocks.getMemoryBytes() : 0;
     }
     return byteCount;
   }
@@ -155,22 +157,26 @@ public final class Combiner {
     }
     totalsByOutputId.forEach(
         (outputId, totals) -> {
-          if (totals.state instanceof DeadLetterBlocks deadLetters) {
-            deadLetters.encodeSlices(
+          if (totals.state instanceof RowBlocks blocks) {
+            blocks.encodeSlices(
+                outputId < 0 ? KeyGroups.SINGLE : keyGroupsByViewId.apply(outputId),
                 blockBytes,
-                slice ->
+                (slice, keyGroup) ->
                     consumer.accept(
-                        outputId, 0, new EncodedState(outputId, 0, 0, 0, 0, slice).encode()));
+                        outputId,
+                        keyGroup,
+                        new EncodedState(outputId, 0, 0, 0, 0, slice).encode()));
           }
         });
     for (Totals totals : totalsByOutputId.values()) {
-      if (totals.state instanceof DeadLetterBlocks) {
-        totals.state = new DeadLetterBlocks();
+      if (totals.state instanceof RowBlocks blocks) {
+        blocks.clear();
       }
     }
     tables = new GroupTables(plan);
     for (int index = 0; index < plan.views().size(); index++) {
-      getTotals(plan.views().get(index).id()).state = tables.getTable(index);
+      Totals totals = getTotals(plan.views().get(index).id());
+      totals.state = totals.state instanceof RowBlocks ? totals.state : tables.getTable(index);
     }
   }
 

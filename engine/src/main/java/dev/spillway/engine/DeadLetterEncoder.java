@@ -21,7 +21,7 @@ final class DeadLetterEncoder {
   private static final long WINDOW_MILLIS = 1000;
 
   private final String tableName;
-  private final DeadLetterBlocks blocks = new DeadLetterBlocks();
+  private final RowBlocks blocks = RowBlocks.forDeadLetters();
   private final ByteArena text;
   private final ByteArena payloadBytes;
   private RecordBatchWriter writer = new RecordBatchWriter(0);
@@ -96,7 +96,7 @@ final class DeadLetterEncoder {
     return blocks.getMemoryBytes() + writer.getMemoryBytes();
   }
 
-  DeadLetterBlocks finish() {
+  RowBlocks finish() {
     finishBlock();
     return blocks;
   }
@@ -113,7 +113,7 @@ final class DeadLetterEncoder {
 
   private void finishBlock() {
     if (writer.getRecordCount() > 0) {
-      blocks.addBlock(blockPartition, blockOffset, writer.finish());
+      blocks.addBlock(0, blockPartition, blockOffset, writer.finish());
       writer = new RecordBatchWriter(0);
     }
   }

@@ -28,6 +28,11 @@ public final class PartialValidator {
     List<EncodedState> sections = Partials.readSections(partial);
     Partials.checkOutputIds(plan, sections);
     emptyTables.validateSections(sections.stream().map(EncodedState::state).toList());
+    for (int index = 0; index < plan.views().size(); index++) {
+      if (plan.views().get(index).isRowStream()) {
+        var _ = RowBlocks.validate(sections.get(index).state());
+      }
+    }
     sections.forEach(section -> validateDeadLetters(section, recordCount));
   }
 
@@ -37,7 +42,7 @@ public final class PartialValidator {
           "output %d has %d dead letters, expected at most %d"
               .formatted(section.outputId(), section.deadLetterCount(), recordCount));
     }
-    long rowCount = section.outputId() < 0 ? DeadLetterBlocks.validate(section.state()) : 0;
+    long rowCount = section.outputId() < 0 ? RowBlocks.validate(section.state()) : 0;
     if (rowCount > section.deadLetterCount()) {
       throw new FormatException(
           "partial has %d rows for %d dead letters".formatted(rowCount, section.deadLetterCount()));

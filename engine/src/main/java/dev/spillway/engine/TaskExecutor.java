@@ -66,6 +66,7 @@ public final class TaskExecutor {
 
   private final ColumnReader[] columnReaderByView;
   private final RecordAggregator[] views;
+  private final @Nullable RowStreamEncoder[] rowEncoders;
   private final int literalBytes;
   private final long vectorCount;
   private final int vectorCapacity;
@@ -117,15 +118,18 @@ public final class TaskExecutor {
     int rowLimit = changes == null ? vectorCapacity : vectorCapacity - 1;
     maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, rowLimit);
     views = new RecordAggregator[plan.views().size()];
+    rowEncoders = new RowStreamEncoder[views.length];
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
       columnReaderByView[index] =
           Objects.requireNonNull(readerByColumnCount.get(plan.getColumnCount(view)));
       ExpressionCompiler compiler = columnReaderByView[index].compiler;
+      rowEncoders[index] = view.isRowStream() ? new RowStreamEncoder(view) : null;
       views[index] =
           view.unnest().isPresent()
-              ? new UnnestAggregator(view, compiler, textByRow.length, maxRowCount)
-              : new ViewAggregator(view, compiler, vectorCapacity);
+              ? new UnnestAggregator(
+                  view, compiler, textByRow.length, maxRowCount, rowEncoders[index])
+              : new ViewAggregator(view, compiler, vectorCapacity, rowEncoders[index]);
     }
     literalBytes = arena.getSize();
   }
@@ -201,7 +205,8 @@ public final class TaskExecutor {
 
   /** As {@link #execute}, but returns an empty buffer if the output exceeds {@code limits}. */
   public ByteBuffer tryExecute(List<BatchRange> ranges, TaskLimits limits) {
-    TaskOutput output = new TaskOutput(plan, limits);
+    TaskOutput output = new TaskOutput(plan, limits, rowEncoders);
+    resetRowEncoders(ranges);
     getProgress().reset();
     long recordCount = 0;
     rowCount = 0;
@@ -225,7 +230,16 @@ public final class TaskExecutor {
     if (!partial.hasRemaining() && !getProgress().isAborted()) {
       oversizedViewIds = output.listLargestViewIds(poisonReasons.keySet());
     }
+    resetRowEncoders(List.of());
     return partial;
+  }
+
+  private void resetRowEncoders(List<BatchRange> ranges) {
+    for (RowStreamEncoder encoder : rowEncoders) {
+      if (encoder != null) {
+        encoder.reset(ranges);
+      }
+    }
   }
 
   private boolean isDiscarded(TaskOutput output) {

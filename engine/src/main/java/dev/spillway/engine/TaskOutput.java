@@ -22,6 +22,7 @@ final class TaskOutput {
 
   private final TablePlan plan;
   private final GroupTables tables;
+  private final @Nullable RowStreamEncoder[] rowEncoders;
   private final List<DeadLetter> pendingDeadLetters = new ArrayList<>();
 
   /** By view index. A view is present once it has a dead letter. */
@@ -34,7 +35,9 @@ final class TaskOutput {
   private long tableBytes;
   private long deadLetterBytes;
 
-  TaskOutput(TablePlan plan, TaskLimits limits) {
+  /** {@code rowEncoders} has an element for each view, which is null unless it is a row stream. */
+  TaskOutput(TablePlan plan, TaskLimits limits, @Nullable RowStreamEncoder[] rowEncoders) {
+    this.rowEncoders = rowEncoders;
     this.limits = limits;
     this.plan = plan;
     tables = new GroupTables(plan);
@@ -114,7 +117,7 @@ final class TaskOutput {
 
   /** Counts what a view's table has gained since the last call. */
   void updateTableBytes(int viewIndex) {
-    long byteCount = tables.getOwnMemoryBytes(viewIndex);
+    long byteCount = tables.getOwnMemoryBytes(viewIndex) + getRowBytes(viewIndex);
     tableBytes += byteCount - tableBytesByView[viewIndex];
     tableBytesByView[viewIndex] = byteCount;
   }
@@ -123,7 +126,9 @@ final class TaskOutput {
   List<Integer> listLargestViewIds(Set<Integer> excludedIds) {
     Map<Integer, Long> bytesByViewId = new HashMap<>();
     for (int index = 0; index < plan.views().size(); index++) {
-      bytesByViewId.put(plan.views().get(index).id(), tables.getTable(index).getMemoryBytes());
+      bytesByViewId.put(
+          plan.views().get(index).id(),
+          tables.getTable(index).getMemoryBytes() + getRowBytes(index));
     }
     bytesByViewId.keySet().removeAll(excludedIds);
     long largestBytes = bytesByViewId.values().stream().reduce(0L, Math::max);
@@ -149,8 +154,7 @@ final class TaskOutput {
       long deadLetterCount = table.recordCount + (own == null ? 0 : own.recordCount);
       long digest = own == null ? 0 : own.digest;
       sections.add(
-          new EncodedState(
-              viewId, recordCount, deadLetterCount, digest, 0, tables.encodeSection(index)));
+          new EncodedState(viewId, recordCount, deadLetterCount, digest, 0, encodeSection(index)));
       groupBytes += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
         deadLetterSections.add(own.encode(-viewId, recordCount));
@@ -164,6 +168,18 @@ final class TaskOutput {
     return byteCount > limits.partialBytes()
         ? ByteBuffer.allocate(0)
         : Partials.encode(recordCount, sections);
+  }
+
+  private long getRowBytes(int viewIndex) {
+    RowStreamEncoder encoder = rowEncoders[viewIndex];
+    return encoder == null ? 0 : encoder.getMemoryBytes();
+  }
+
+  private ByteBuffer encodeSection(int viewIndex) {
+    RowStreamEncoder encoder = rowEncoders[viewIndex];
+    return encoder == null
+        ? tables.encodeSection(viewIndex)
+        : encoder.finish().split(KeyGroups.SINGLE)[0];
   }
 
   private DeadLetterSection getSection(int viewIndex) {

@@ -67,7 +67,7 @@ public final class WindowMerger {
 
   private final int outputId;
 
-  /** Null for the dead letters. The first candidates replace it with their view. */
+  /** Null for {@link RowBlocks}. The first candidates replace it with their view. */
   private @Nullable ViewDefinition view;
 
   private OutputState state;
@@ -96,8 +96,9 @@ public final class WindowMerger {
     this.maxRowBytes = maxRowBytes;
 
     this.outputId = outputId;
-    this.view = view.orElse(null);
-    state = this.view == null ? new DeadLetterBlocks() : new GroupTable(this.view);
+    this.view = view.filter(definition -> !definition.isRowStream()).orElse(null);
+    // A merge never splits its blocks, so either kind will do.
+    state = this.view == null ? RowBlocks.forDeadLetters() : new GroupTable(this.view);
   }
 
   public WindowMerger(TablePlan plan, int outputId) {
@@ -123,7 +124,7 @@ public final class WindowMerger {
   /** Moves the state out of memory. The sizes then count only what is added later. */
   public void spillState(BlockStore store) {
     if (view == null) {
-      ((DeadLetterBlocks) state).spillBlocks(store);
+      ((RowBlocks) state).spillBlocks(store);
     } else if (state.getKeyCount() > 0) {
       SortedRuns extended = runs == null ? new SortedRuns(view, store.blockBytes()) : runs;
       extended.addRun((GroupTable) state, store);
@@ -136,7 +137,7 @@ public final class WindowMerger {
   /** Merges spilled runs until reading all of them at once needs little memory. */
   public void limitFanIn(BlockStore store) {
     if (view == null) {
-      ((DeadLetterBlocks) state).limitFanIn(store);
+      ((RowBlocks) state).limitFanIn(store);
     } else if (runs != null) {
       runs.limitFanIn(store);
     }
@@ -370,7 +371,7 @@ public final class WindowMerger {
   }
 
   private ViewDefinition getView() {
-    return Objects.requireNonNull(view, "dead letters have no view");
+    return Objects.requireNonNull(view, "blocks of rows have no groups");
   }
 
   private Function<GroupTable, ViewFinalizer> getFinalizerFactory(
@@ -386,7 +387,7 @@ public final class WindowMerger {
 
   private RowSource openRows(long windowStart, long windowEnd, Partitioning partitioning) {
     if (view == null) {
-      return ((DeadLetterBlocks) state).openRows();
+      return ((RowBlocks) state).openRows();
     }
     if (rankedRuns != null) {
       return rankedRuns.openRows(partitioning);

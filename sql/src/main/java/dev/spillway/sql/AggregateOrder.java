@@ -59,7 +59,8 @@ final class AggregateOrder {
         view.topK().map(order::renumber),
         view.outputs().stream()
             .map(output -> new NamedExpression(output.name(), order.renumber(output.expression())))
-            .toList());
+            .toList(),
+        view.shape());
   }
 
   private static Aggregate sortFractions(Aggregate aggregate) {

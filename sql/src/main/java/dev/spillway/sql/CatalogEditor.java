@@ -188,7 +188,7 @@ final class CatalogEditor {
     switch (node) {
       case SqlCreateTable create ->
           createTable(create, statement.text(), mayReplace, keepsExisting);
-      case SqlCreateView create -> createView(create, statement.text(), mayReplace, keepsExisting);
+      case SqlCreateView _ -> createView(statement, mayReplace, keepsExisting);
       case SqlCreateFunction create -> createFunction(create, mayReplace, keepsExisting);
       case SqlAlterTable alter -> alterTable(alter, statement.text());
       case SqlDropTable drop -> dropTable(drop);
@@ -242,7 +242,9 @@ final class CatalogEditor {
   }
 
   private void createView(
-      SqlCreateView statement, String sql, boolean mayReplace, boolean keepsExisting) {
+      ScriptParser.Statement parsed, boolean mayReplace, boolean keepsExisting) {
+    SqlCreateView statement = (SqlCreateView) parsed.node();
+    String sql = parsed.text();
     String name = getStreamName(statement);
     Catalog catalog = getCatalog();
     targetNames.add(name);
@@ -250,9 +252,7 @@ final class CatalogEditor {
     if (keepsExisting && exists) {
       return;
     }
-    QueryBinder.BoundQuery query =
-        new QueryBinder(catalog, userFunctions)
-            .bindQuery(name, statement.getFieldList(), statement.getQuery());
+    QueryBinder.BoundQuery query = new QueryBinder(catalog, userFunctions).bindView(name, parsed);
     checkNoConflict(statement, "table", catalog.findTable(name).isPresent());
     checkNoConflict(statement, "view", exists && !mayReplace);
     if (query.isPublished()) {
@@ -263,7 +263,7 @@ final class CatalogEditor {
       throw new SqlException(
           statement.getQuery(),
           ("the new query has no aggregate, so view %s would lose its topic and history; add a"
-                  + " window and GROUP BY, or DROP VIEW first")
+                  + " window and GROUP BY, write MATERIALIZED VIEW, or DROP VIEW first")
               .formatted(name));
     }
   }

@@ -50,8 +50,11 @@ final class PlanExplainer {
 
   private String print() {
     text.append(
-        "View %s: %s over %s\n"
-            .formatted(view.name(), WindowBinder.describeWindow(view.window()), table.name()));
+        view.isRowStream()
+            ? "Materialized view %s: rows of %s, published every %d ms\n"
+                .formatted(view.name(), table.name(), view.windowMillis())
+            : "View %s: %s over %s\n"
+                .formatted(view.name(), WindowBinder.describeWindow(view.window()), table.name()));
     for (NamedExpression output : view.outputs()) {
       text.append("  %s %s\n".formatted(output.name(), output.expression().type()));
     }
@@ -97,6 +100,11 @@ final class PlanExplainer {
                   unnest.isOuter() ? "OuterUnnest" : "Unnest", printer.print(unnest.collection()));
             });
     addFilter(view.filter());
+    if (view.isRowStream()) {
+      addProjection();
+      addOperator("Encode", "the rows of each batch as one compressed block");
+      return;
+    }
     addOperator(
         "PartialAggregate",
         "keys [%s], aggregates [%s]"
@@ -113,6 +121,13 @@ final class PlanExplainer {
   }
 
   private void addMergeOperators() {
+    if (view.isRowStream()) {
+      addLocation("each node's combiner");
+      addOperator("Exchange", "the unopened blocks, by the partition of their records");
+      addLocation("each partition's owner");
+      addOperator("Sort", "the blocks by arrival time, partition and offset");
+      return;
+    }
     boolean isSingle = view.getDistribution() == Distribution.SINGLE;
     addLocation("each node's combiner");
     addOperator("Combine", "the partials of a window into one contribution per key group");
@@ -128,6 +143,10 @@ final class PlanExplainer {
     view.listLookups().stream()
         .filter(lookup -> !selecting.contains(lookup))
         .forEach(this::addLookup);
+    addProjection();
+  }
+
+  private void addProjection() {
     addOperator(
         "Project",
         printer.printAll(view.outputs().stream().map(NamedExpression::expression).toList()));

@@ -51,14 +51,17 @@ final class QueryBinder {
     private final Relation relation;
     private final SqlNode source;
 
-    private BoundQuery(Relation relation, SqlNode source) {
+    private final boolean isMaterialized;
+
+    private BoundQuery(Relation relation, SqlNode source, boolean isMaterialized) {
+      this.isMaterialized = isMaterialized;
       this.relation = relation;
       this.source = source;
     }
 
     /** Returns whether the query publishes rows. Otherwise it is a named query. */
     boolean isPublished() {
-      return relation.view().hasAggregation();
+      return isMaterialized || relation.view().hasAggregation();
     }
 
     ViewDefinition toView(String name, String sql) {
@@ -98,10 +101,14 @@ final class QueryBinder {
     this.userFunctions = userFunctions;
   }
 
-  /**
-   * The query must not read the view {@code name}. {@code columnNames}, if any, rename its outputs.
-   */
-  BoundQuery bindQuery(String name, List<SqlNode> columnNames, SqlNode query) {
+  /** Binds a query, or that of a CREATE VIEW. It must not read the view {@code name}. */
+  BoundQuery bindView(String name, ScriptParser.Statement statement) {
+    SqlNode query = statement.node();
+    List<SqlNode> columnNames = List.of();
+    if (query instanceof SqlCreateView create) {
+      query = create.getQuery();
+      columnNames = create.getFieldList();
+    }
     viewPath.add(name);
     Relation relation = rename(bindText(query), "", columnNames);
     Set<String> names = new HashSet<>();
@@ -111,7 +118,7 @@ final class QueryBinder {
             query, "the view has two columns named " + output.name() + "; rename one with AS");
       }
     }
-    return new BoundQuery(relation, query);
+    return new BoundQuery(relation, query, statement.isMaterialized());
   }
 
   /** Binds the query of one statement, or throws all errors that it has found in it. */

@@ -36,6 +36,9 @@ final class ScriptParser {
           "CREATE OR REPLACE TEMPORARY SYSTEM MATERIALIZED TABLE VIEW FUNCTION IF NOT EXISTS"
               .split(" "));
 
+  private static final Set<String> VIEW_PREFIX_KEYWORDS =
+      Set.of("CREATE", "OR", "REPLACE", "TEMPORARY", "DROP");
+
   private static final SqlParser.Config CONFIG =
       SqlParser.config()
           .withParserFactory(FlinkSqlParserImpl.FACTORY)
@@ -46,8 +49,9 @@ final class ScriptParser {
   /**
    * @param text runs from the first token to the last, without the semicolon
    * @param isReplacement whether it starts with CREATE OR REPLACE, which only some nodes record
+   * @param isMaterialized whether it names a MATERIALIZED VIEW, which the grammar does not have
    */
-  record Statement(SqlNode node, String text, boolean isReplacement) {}
+  record Statement(SqlNode node, String text, boolean isReplacement, boolean isMaterialized) {}
 
   /** The tokens of one statement, and the offsets of its text between the adjacent semicolons. */
   private record Span(List<Token> tokens, int startOffset, int endOffset) {}
@@ -141,8 +145,22 @@ final class ScriptParser {
         node,
         script.substring(
             getStartOffset(statementTokens.getFirst()), getEndOffset(statementTokens.getLast())),
-        statementTokens.size() > 1
-            && statementTokens.get(1).kind == FlinkSqlParserImplConstants.OR);
+        statementTokens.size() > 1 && statementTokens.get(1).kind == FlinkSqlParserImplConstants.OR,
+        findMaterializedKeyword(statementTokens).isPresent());
+  }
+
+  /** Returns the MATERIALIZED that precedes the VIEW of a CREATE or DROP. */
+  private static Optional<Token> findMaterializedKeyword(List<Token> statementTokens) {
+    List<Token> words =
+        statementTokens.stream()
+            .dropWhile(token -> VIEW_PREFIX_KEYWORDS.contains(token.image.toUpperCase(Locale.ROOT)))
+            .limit(2)
+            .toList();
+    return words.size() == 2
+            && words.getFirst().kind == FlinkSqlParserImplConstants.MATERIALIZED
+            && words.getLast().kind == FlinkSqlParserImplConstants.VIEW
+        ? Optional.of(words.getFirst())
+        : Optional.empty();
   }
 
   /** Returns the name after CREATE and its keywords. */
@@ -247,6 +265,10 @@ final class ScriptParser {
       followsAdd = token.kind == FlinkSqlParserImplConstants.ADD;
     }
     removeTimeZoneSuffixes(input);
+    for (Span span : spans) {
+      findMaterializedKeyword(span.tokens)
+          .ifPresent(token -> Arrays.fill(input, getStartOffset(token), getEndOffset(token), ' '));
+    }
     for (int index = 0; index + 1 < tokens.size(); index++) {
       if (tokens.get(index).kind == FlinkSqlParserImplConstants.POSITION
           && tokens.get(index + 1).kind == FlinkSqlParserImplConstants.LPAREN) {
@@ -356,11 +378,7 @@ final class ScriptParser {
   private SqlException describeUnexpectedToken(int index, String summary) {
     Token token = tokens.get(index);
     for (int start = Math.max(0, index - 1); start <= index; start++) {
-      if (hasWords(start, "MATERIALIZED", "VIEW")) {
-        return createError(
-            tokens.get(start),
-            "MATERIALIZED VIEW is not supported; a view with a window and GROUP BY publishes its rows");
-      }
+
       if (hasWords(start, "AT", "TIME", "ZONE")) {
         return createError(
             tokens.get(start),

@@ -115,8 +115,7 @@ public final class SqlPlanner {
   }
 
   private String describeStatement(Catalog catalog, ScriptParser.Statement statement) {
-    QueryBinder.BoundQuery query =
-        new QueryBinder(catalog, userFunctions).bindQuery("", List.of(), statement.node());
+    QueryBinder.BoundQuery query = new QueryBinder(catalog, userFunctions).bindView("", statement);
     return query.isPublished()
         ? PlanExplainer.explain(catalog, query.toView("query", statement.text()))
         : describeQuery(catalog, query.toNamedQuery("query", statement.text()));

@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.plan.Window;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,7 +38,6 @@ final class ViewBuilder {
     this.table = table;
   }
 
-  /** Returns whether the operators so far produce rows that can be published. */
   boolean hasAggregation() {
     return aggregation != null;
   }
@@ -96,19 +96,19 @@ final class ViewBuilder {
     ranking = added;
   }
 
-  /** Requires {@link #hasAggregation}. */
+  /** Without an aggregation, the result is a {@link ViewShape.RowStream}. */
   ViewDefinition build(
       SqlNode source, int id, String name, String sql, List<NamedExpression> outputs) {
-    Objects.requireNonNull(aggregation);
+    List<Expression> keys =
+        aggregation == null ? RowStreams.listKeys(source, outputs) : aggregation.getKeys();
+    List<Aggregate> boundAggregates = aggregation == null ? List.of() : aggregation.getAggregates();
     List<Expression> inputs = new ArrayList<>(recordFilters);
-    inputs.addAll(aggregation.getKeys());
-    aggregation
-        .getAggregates()
-        .forEach(entry -> Collections.addAll(inputs, entry.argument(), entry.filter()));
+    inputs.addAll(keys);
+    boundAggregates.forEach(entry -> Collections.addAll(inputs, entry.argument(), entry.filter()));
     // The rewriting below copies each shared subexpression, so the size is also checked before it.
     SizeLimit.check(source, inputs);
     List<Aggregate> aggregates =
-        aggregation.getAggregates().stream()
+        boundAggregates.stream()
             .map(aggregate -> aggregate.mapExpressions(this::toRecordExpression))
             .toList();
     List<Expression> conditions = Expressions.getConjuncts(Expressions.conjoin(recordFilters));
@@ -125,21 +125,22 @@ final class ViewBuilder {
             name,
             sql,
             table.id(),
-            getWindow(),
+            aggregation == null ? RowStreams.selectWindow(source, window) : getWindow(),
             Optional.ofNullable(unnest).map(added -> finishUnnest(added, recordConditions)),
             toRecordExpression(
                 Expressions.conjoin(
                     conditions.subList(recordConditions.size(), conditions.size()))),
-            aggregation.getKeys().stream().map(this::toRecordExpression).toList(),
+            keys.stream().map(this::toRecordExpression).toList(),
             aggregates,
             conjoinGroupFilters(),
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
-            outputs);
+            aggregation == null ? RowStreams.listOutputs(outputs) : outputs,
+            aggregation == null ? new ViewShape.RowStream() : new ViewShape.Aggregation());
     SizeLimit.checkDefinition(source, Expressions.listRoots(view));
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
-    return getWindow().hasRunningState() ? AggregateOrder.sortAggregates(table, view) : view;
+    return view.window().hasRunningState() ? AggregateOrder.sortAggregates(table, view) : view;
   }
 
   /** The terms without a join come first, so that only the groups that pass them are looked up. */
@@ -179,7 +180,9 @@ final class ViewBuilder {
 
   /** Before aggregation the runtime knows only the arrival time, from which the bounds follow. */
   private Expression toRecordExpression(Expression expression) {
-    return WindowBinder.inlineBounds(Objects.requireNonNull(windowSource), getWindow(), expression);
+    return window == null
+        ? expression
+        : WindowBinder.inlineBounds(Objects.requireNonNull(windowSource), getWindow(), expression);
   }
 
   private Window getWindow() {

@@ -15,7 +15,6 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.calcite.util.Litmus;
-import org.apache.flink.sql.parser.ddl.view.SqlCreateView;
 
 /** Compiles the stored text of a view again, and checks that the text keeps its meaning. */
 record ViewCompiler(UserFunctions userFunctions) {
@@ -49,9 +48,8 @@ record ViewCompiler(UserFunctions userFunctions) {
   }
 
   private QueryBinder.BoundQuery bindText(String name, String sql, Catalog catalog) {
-    SqlCreateView statement = ScriptParser.parseView(sql);
     return new QueryBinder(catalog, userFunctions)
-        .bindQuery(name, statement.getFieldList(), statement.getQuery());
+        .bindView(name, ScriptParser.parse(sql).getFirst());
   }
 
   /**

@@ -113,6 +113,29 @@ class DuckDbComparisonTest {
     assertSameRows(pipeline.finishView(1), "SELECT * FROM reader", seed, script.spillway());
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void materializedViewsMatchDuckDbInOrder(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(seed).split().split().nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(seed % 16 == 0 ? 3000 : 100));
+    execute(events.getDuckDbScript());
+    Sql stream = RandomQuery.generateRowStream(random);
+    Sql grouped = RandomQuery.generate(random);
+    String script =
+        "CREATE MATERIALIZED VIEW s AS %s; CREATE VIEW g AS %s"
+            .formatted(stream.spillway(), grouped.spillway());
+    Catalog catalog = Fixtures.applyScript(Fixtures.CATALOG, script);
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    LocalPipeline pipeline =
+        new LocalPipeline(plan, LocalPipeline.encode(events.getRecords()), random.nextLong());
+
+    assertThat(pipeline.finishView(0).parseRows())
+        .as("seed %d: %s", seed, script)
+        .map(DuckDbComparisonTest::normalizeRow)
+        .isEqualTo(queryDuckDb(stream.duckDb()));
+    assertSameRows(pipeline.finishView(1), grouped.duckDb(), seed, script);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -194,7 +217,7 @@ class DuckDbComparisonTest {
     assertThat(result.deadLetterCount()).as("seed %d: %s", seed, sql).isZero();
     List<String> rows =
         result.parseRows().stream().map(DuckDbComparisonTest::normalizeRow).sorted().toList();
-    List<String> expectedRows = queryDuckDb(duckDbQuery);
+    List<String> expectedRows = queryDuckDb(duckDbQuery).stream().sorted().toList();
     for (int row = 0; row < Math.min(rows.size(), expectedRows.size()); row++) {
       assertThat(rows.get(row)).as("seed %d: %s", seed, sql).isEqualTo(expectedRows.get(row));
     }
@@ -226,7 +249,7 @@ class DuckDbComparisonTest {
         rows.add(values.toString());
       }
     }
-    return rows.stream().sorted().toList();
+    return rows;
   }
 
   private static String normalizeRow(JsonNode row) {

@@ -95,6 +95,24 @@ final class RandomQuery {
         random.nextBoolean() ? query.addTopK(filtered) : filtered);
   }
 
+  /** Returns a query without an aggregate. DuckDB's has the order of a materialized view. */
+  static Sql generateRowStream(Random random) {
+    RandomQuery query = new RandomQuery(random);
+    Sql items = Sql.format("0 AS zero");
+    for (int index = 0; index < query.keys.size(); index++) {
+      items = Sql.format("%s, %s AS key" + index, items, query.keys.get(index));
+    }
+    String source = query.source.spillway();
+    return Sql.format(
+        "SELECT %s FROM %s WHERE %s%s",
+        items,
+        new Sql(
+            random.nextBoolean() ? source : source.replace("$windows", "events"),
+            query.source.duckDb()),
+        query.expressions.generate(query.expressions.pickType("BBBG"), 2),
+        new Sql("", " ORDER BY rowid, n"));
+  }
+
   private Sql generateAggregate() {
     Sql filter =
         random.nextInt(3) == 0

@@ -157,7 +157,7 @@ class RefusalTest {
       CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'java.lang.System.lineSeparator' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'com.example.CountChar' --> a function class of Flink
-      CREATE ^MATERIALIZED VIEW v AS SELECT k FROM events --> MATERIALIZED VIEW is not supported
+      CREATE MATERIALIZED VIEW v AS ^SELECT device FROM events --> a result column must be a scalar
       CREATE FUNCTION f AS ^'run' --> expected 'class.method'
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.missing' --> has 0 public static methods named missing
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.getSign' --> has 2 public static methods named getSign

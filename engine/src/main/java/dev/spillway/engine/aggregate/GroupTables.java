@@ -23,6 +23,9 @@ public final class GroupTables {
   private final GroupTable[] tables;
   private final int[] keyOwnerByView;
 
+  /** The views whose sections hold encoded rows. Their tables stay empty. */
+  private final BitSet rowStreams = new BitSet();
+
   /** Each key owner's result of the latest {@link #addKeys}. */
   private final int[][] rowGroupsByView;
 
@@ -38,14 +41,15 @@ public final class GroupTables {
           canShareKeys(view)
               ? ownerByGrouping.putIfAbsent(encodeGrouping(plan, view), index)
               : null;
+      rowStreams.set(index, view.isRowStream());
       keyOwnerByView[index] = owner == null ? index : owner;
       tables[index] = owner == null ? new GroupTable(view) : tables[owner].shareKeys(view);
     }
   }
 
-  /** The rows of a view with UNNEST are its own. */
+  /** The rows of a view with UNNEST are its own, and a row stream has no key index. */
   static boolean canShareKeys(ViewDefinition view) {
-    return view.unnest().isEmpty();
+    return view.unnest().isEmpty() && !view.isRowStream();
   }
 
   public boolean sharesKeys(int viewIndex, int otherViewIndex) {
@@ -86,7 +90,9 @@ public final class GroupTables {
   /** Merges the first sections of a partial, which are those of the views. */
   public void mergeSections(List<ByteBuffer> sections) {
     int[][] groupsByView = new int[tables.length][];
-    for (int index = 0; index < tables.length; index++) {
+    for (int index = rowStreams.nextClearBit(0);
+        index < tables.length;
+        index = rowStreams.nextClearBit(index + 1)) {
       WireReader reader = new WireReader(sections.get(index));
       int groupCount = readGroupCount(reader, index);
       BitSet emptyIndexes = BitSet.valueOf(reader.readBuffer());
@@ -101,7 +107,9 @@ public final class GroupTables {
   /** Throws {@link FormatException} unless {@code sections} can be merged and finalized. */
   public void validateSections(List<ByteBuffer> sections) {
     int[] groupCountByView = new int[tables.length];
-    for (int index = 0; index < tables.length; index++) {
+    for (int index = rowStreams.nextClearBit(0);
+        index < tables.length;
+        index = rowStreams.nextClearBit(index + 1)) {
       WireReader reader = new WireReader(sections.get(index));
       int groupCount = readGroupCount(reader, index);
       reader.readBuffer(); // Any bit set of empty groups can be merged.

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expands each record into one row per element, in vectors of its own, and aggregates those.
@@ -74,9 +75,14 @@ public final class UnnestAggregator implements RecordAggregator {
   /**
    * @param recordCapacity the most records of a vector
    * @param capacity the most rows of a vector, and at most that of {@code recordCompiler}
+   * @param rowSink as for a {@link ViewAggregator}
    */
   public UnnestAggregator(
-      ViewDefinition view, ExpressionCompiler recordCompiler, int recordCapacity, int capacity) {
+      ViewDefinition view,
+      ExpressionCompiler recordCompiler,
+      int recordCapacity,
+      int capacity,
+      @Nullable RowSink rowSink) {
     unnest = view.unnest().orElseThrow();
     this.recordCompiler = recordCompiler;
     this.capacity = capacity;
@@ -104,7 +110,7 @@ public final class UnnestAggregator implements RecordAggregator {
             arena,
             recordByRow);
     rowCompiler = recordCompiler.createSibling(capacity, this::bindInput, recordScope);
-    aggregator = new ViewAggregator(view, rowCompiler, capacity);
+    aggregator = new ViewAggregator(view, rowCompiler, capacity, rowSink);
   }
 
   private ValueVector bindInput(Expression reference) {

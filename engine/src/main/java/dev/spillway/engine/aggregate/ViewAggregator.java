@@ -6,10 +6,12 @@ import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,14 @@ public final class ViewAggregator implements RecordAggregator {
    * With up to this many such aggregates, the limit of one record's groups already ensures that.
    */
   private static final int MAX_UNCHECKED_STRING_COUNT = 2;
+
+  /** The strings of one row of a row stream. Their JSON text can be six times as long. */
+  private static final int MAX_ROW_STRING_BYTES = 16 << 20;
+
+  private final @Nullable RowSink rowSink;
+
+  /** What the reason of a failure calls each key. */
+  private final String[] keyClauses;
 
   private final @Nullable Evaluator filter;
   private final Evaluator[] keys;
@@ -46,7 +56,16 @@ public final class ViewAggregator implements RecordAggregator {
    */
   private final boolean canShareKeys;
 
-  public ViewAggregator(ViewDefinition view, ExpressionCompiler compiler, int capacity) {
+  /** A row stream passes its rows to {@code rowSink}, which is null for another view. */
+  public ViewAggregator(
+      ViewDefinition view, ExpressionCompiler compiler, int capacity, @Nullable RowSink rowSink) {
+    this.rowSink = rowSink;
+    keyClauses = new String[view.groupKeys().size()];
+    Arrays.fill(keyClauses, "GROUP BY");
+    for (int index = 0; rowSink != null && index < view.outputs().size(); index++) {
+      keyClauses[ViewShape.RowStream.FIRST_OUTPUT_KEY_INDEX + index] =
+          "column ".concat(view.outputs().get(index).name());
+    }
     filter = compileFilter(view.filter(), compiler);
     passingRows = new Selection(capacity);
     keys = new Evaluator[view.groupKeys().size()];
@@ -99,9 +118,29 @@ public final class ViewAggregator implements RecordAggregator {
       passingRows.selectTrue(rows, evaluate(filter, rows, "WHERE"));
     }
     for (int index = 0; index < keys.length; index++) {
-      keyVectors[index] = evaluate(keys[index], passingRows, "GROUP BY");
+      keyVectors[index] = evaluate(keys[index], passingRows, keyClauses[index]);
+    }
+    if (rowSink != null) {
+      checkRowLengths();
     }
     failures.removeFailedRows(passingRows);
+  }
+
+  private void checkRowLengths() {
+    for (int index = 0; index < passingRows.count; index++) {
+      int row = passingRows.rows[index];
+      long byteCount = 0;
+      for (ValueVector key : keyVectors) {
+        boolean isString = key.type.kind() == TypeKind.STRING && !key.isAbsent(row);
+        byteCount += isString ? ByteArena.getLength(key.values[row]) : 0;
+      }
+      if (byteCount > MAX_ROW_STRING_BYTES) {
+        failures.add(
+            row,
+            "SELECT: the row has %d bytes of strings; the limit is %d"
+                .formatted(byteCount, MAX_ROW_STRING_BYTES));
+      }
+    }
   }
 
   /** Returns the rows that fail. The caller may add to them before {@link #addRows}. */
@@ -161,6 +200,10 @@ public final class ViewAggregator implements RecordAggregator {
       failures.removeFailedRows(passingRows);
     }
 
+    if (rowSink != null) {
+      rowSink.addRows(keyVectors, passingRows);
+      return;
+    }
     int[] groups = tables.addKeys(viewIndex, keyVectors, passingRows, groupByRow);
     GroupTable table = tables.getTable(viewIndex);
     failures.removeFailedRows(passingRows);

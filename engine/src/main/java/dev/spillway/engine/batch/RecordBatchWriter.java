@@ -169,6 +169,14 @@ public final class RecordBatchWriter {
     return batches.getSize() >= targetBytes;
   }
 
+  /** Removes all records, and keeps the buffers. It invalidates the result of {@link #finish}. */
+  public void clear() {
+    records.setSize(0);
+    batches.setSize(0);
+    pendingCount = 0;
+    flushedCount = 0;
+  }
+
   /** Ends the current batch and returns a view of all batches. */
   public ByteBuffer finish() {
     flush();

@@ -35,14 +35,48 @@ public record ViewDefinition(
     List<Aggregate> aggregates,
     Expression having,
     Optional<TopK> topK,
-    List<NamedExpression> outputs) {
+    List<NamedExpression> outputs,
+    ViewShape shape) {
+  /** The first plan format with other views than aggregations of a table. */
+  private static final int SHAPE_VERSION = 4;
+
   public ViewDefinition {
     groupKeys = List.copyOf(groupKeys);
     aggregates = List.copyOf(aggregates);
     outputs = List.copyOf(outputs);
   }
 
-  /** Creates a view with tumbling windows of {@code windowMillis}. */
+  /** Creates an aggregation of a table. */
+  public ViewDefinition(
+      int id,
+      String name,
+      String sql,
+      int tableId,
+      Window window,
+      Optional<Unnest> unnest,
+      Expression filter,
+      List<Expression> groupKeys,
+      List<Aggregate> aggregates,
+      Expression having,
+      Optional<TopK> topK,
+      List<NamedExpression> outputs) {
+    this(
+        id,
+        name,
+        sql,
+        tableId,
+        window,
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        having,
+        topK,
+        outputs,
+        new ViewShape.Aggregation());
+  }
+
+  /** Creates an aggregation with tumbling windows of {@code windowMillis}. */
   public ViewDefinition(
       int id,
       String name,
@@ -71,6 +105,11 @@ public record ViewDefinition(
         outputs);
   }
 
+  /** Returns whether it is a {@link ViewShape.RowStream}. */
+  public boolean isRowStream() {
+    return shape instanceof ViewShape.RowStream;
+  }
+
   /** Returns the time between the ends of two consecutive windows. */
   public long windowMillis() {
     return window.stepMillis();
@@ -96,7 +135,8 @@ public record ViewDefinition(
                         AggregateFunction.FINISHED, entry.argument(), entry.filter(), entry.type()))
             .toList();
     return new ViewDefinition(
-        id, name, sql, tableId, window, unnest, filter, groupKeys, finished, having, topK, outputs);
+        id, name, sql, tableId, window, unnest, filter, groupKeys, finished, having, topK, outputs,
+        shape);
   }
 
   /** Returns whether complete groups are passed on as results, because their states are large. */
@@ -123,7 +163,8 @@ public record ViewDefinition(
         other.aggregates,
         having,
         topK,
-        outputs);
+        outputs,
+        other.shape);
   }
 
   public OutputId getOutputId() {
@@ -144,6 +185,10 @@ public record ViewDefinition(
 
   /** Returns the indexes of the group keys whose hash selects a group's result group. */
   public List<Integer> getDistributionKeys() {
+    if (isRowStream()) {
+      return List.of();
+    }
+
     if (topK.isPresent() && !topK.get().partitionKeys().isEmpty()) {
       return topK.get().partitionKeys();
     }
@@ -224,7 +269,8 @@ public record ViewDefinition(
         aggregates,
         Lookup.getLeadingCondition(having),
         Optional.empty(),
-        List.of());
+        List.of(),
+        shape);
   }
 
   /** Returns its joins with keyed tables. */
@@ -288,7 +334,8 @@ public record ViewDefinition(
         aggregates.stream().map(entry -> entry.mapExpressions(mapper)).toList(),
         having,
         topK,
-        outputs);
+        outputs,
+        shape);
   }
 
   public void writeTo(WireWriter writer) {
@@ -310,6 +357,7 @@ public record ViewDefinition(
       topK.get().writeTo(writer);
     }
     writer.writeList(outputs, NamedExpression::writeTo);
+    shape.writeTo(writer);
   }
 
   public static ViewDefinition readFrom(WireReader reader) {
@@ -327,6 +375,9 @@ public record ViewDefinition(
         reader.readList(Aggregate::readFrom),
         Expression.readFrom(reader),
         reader.readBoolean() ? Optional.of(TopK.readFrom(reader)) : Optional.empty(),
-        reader.readList(NamedExpression::readFrom));
+        reader.readList(NamedExpression::readFrom),
+        reader.getVersion() < SHAPE_VERSION
+            ? new ViewShape.Aggregation()
+            : ViewShape.readFrom(reader));
   }
 }

@@ -20,6 +20,10 @@ public record StageGraph(List<Stage> stages) {
     if (RowView.isRowView(view)) {
       return forGroups(new ChangeStage("changes", view, new StageInput.Units(), true), view);
     }
+    if (view.isRowStream()) {
+      return new StageGraph(
+          List.of(new RowStreamStage(view), new DeadLetterStage(view.id(), true)));
+    }
     return view.window().hasRunningState()
         ? forRows(view.withFinishedAggregates(), new StageInput.State())
         : forRows(view, new StageInput.Units(), new StageInput.Panes());

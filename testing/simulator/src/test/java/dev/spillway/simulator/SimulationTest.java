@@ -47,6 +47,11 @@ class SimulationTest {
     runSeeds(Scenario.FIRST_KEYED_TABLE_SEED, 12);
   }
 
+  @Test
+  void everyInvariantHoldsForMaterializedViews() {
+    runSeeds(Scenario.FIRST_ROW_STREAM_SEED, 8);
+  }
+
   private static void runSeeds(long firstSeed, int seedCount) {
     int threadCount = Runtime.getRuntime().availableProcessors();
     Campaign.Result result = Campaign.run(firstSeed, seedCount, threadCount, (_, _) -> {});

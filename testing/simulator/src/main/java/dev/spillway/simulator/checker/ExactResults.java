@@ -3,6 +3,7 @@ package dev.spillway.simulator.checker;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.simulator.cluster.Schema;
+import dev.spillway.simulator.cluster.StreamViews;
 import dev.spillway.simulator.workload.Batch;
 import dev.spillway.simulator.workload.Batch.Event;
 import java.util.ArrayList;
@@ -15,8 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Checks that the rows and receipt of each window equal those computed from the acknowledgements,
@@ -77,13 +80,18 @@ final class ExactResults implements Checker {
         checkEqual(window, "dead letter rows", rowCount, countMalformed(events));
         deadLetterCount += rowCount;
       } else {
-        List<Event> counted =
-            events.stream()
-                .filter(
-                    event ->
-                        !Schema.hasFunction(window.outputName())
-                            || !failures.contains(Map.entry(window.outputName(), event.amount())))
-                .toList();
+        Predicate<Event> isCounted =
+            event ->
+                !Schema.hasFunction(window.outputName())
+                    || !failures.contains(Map.entry(window.outputName(), event.amount()));
+        List<Event> counted = events.stream().filter(isCounted).toList();
+        if (StreamViews.contains(window.outputName())) {
+          entry
+              .getValue()
+              .forEach(
+                  (partition, partitionRows) ->
+                      checkOrder(window, partition, partitionRows, isCounted));
+        }
         List<String> expectedRows = computeExpectedRows(window, counted);
         checkEqual(window, "row count", window.getRowCount(), (long) expectedRows.size());
         if (entry.getValue().size() < window.parts().size()
@@ -107,6 +115,22 @@ final class ExactResults implements Checker {
           deadLetterCount,
           expectedCount);
     }
+  }
+
+  /** A partition of a materialized view has the rows of some partitions of its table, in order. */
+  private void checkOrder(
+      PublishedWindows window, int partition, List<String> rows, Predicate<Event> isCounted) {
+    List<Event> events =
+        streamBatches(schema.getTableId(window), window.startMillis(), window.getEndMillis())
+            .filter(batch -> batch.request().partition() % window.parts().size() == partition)
+            .flatMap(batch -> batch.events().stream())
+            .filter(isCounted)
+            .toList();
+    checkEqual(
+        window,
+        "rows in partition " + partition,
+        rows,
+        StreamViews.computeRows(window.outputName(), events));
   }
 
   private List<String> computeExpectedRows(PublishedWindows window, List<Event> events) {
@@ -167,12 +191,16 @@ final class ExactResults implements Checker {
 
   /** Returns the events in the order of their arrival time, partition and offset. */
   private List<Event> listEvents(int tableId, long startMillis, long endMillis) {
+    return streamBatches(tableId, startMillis, endMillis)
+        .flatMap(batch -> batch.events().stream())
+        .toList();
+  }
+
+  private Stream<Batch> streamBatches(int tableId, long startMillis, long endMillis) {
     return batchesByArrival.subMap(startMillis, endMillis).values().stream()
         .flatMap(batches -> batches.stream().sorted(POSITION_ORDER))
         .map(CommittedBatch::batch)
-        .filter(batch -> batch.getTableId() == tableId)
-        .flatMap(batch -> batch.events().stream())
-        .toList();
+        .filter(batch -> batch.getTableId() == tableId);
   }
 
   private static long countMalformed(List<Event> events) {

@@ -48,6 +48,9 @@ public record Scenario(
   /** The seeds from this one on have a keyed table, and run long enough to compact it. */
   public static final long FIRST_KEYED_TABLE_SEED = 5_000_000_000_000L;
 
+  /** The seeds from this one on have materialized views without an aggregate. */
+  public static final long FIRST_ROW_STREAM_SEED = 20_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -234,6 +237,9 @@ public record Scenario(
 
   /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
   private static Schema pickSchema(long seed) {
+    if (seed >= FIRST_ROW_STREAM_SEED) {
+      return Schema.ROW_STREAMS;
+    }
     if (seed >= FIRST_KEYED_TABLE_SEED) {
       return Schema.KEYED_TABLE;
     }

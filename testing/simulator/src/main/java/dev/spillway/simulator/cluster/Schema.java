@@ -214,6 +214,10 @@ public final class Schema {
   public static final Schema KEYED_TABLE =
       new Schema(SCRIPT + CREATE_KEYED_TABLE + CREATE_JOINS, "ALTER TABLE prices ADD note STRING;");
 
+  /** {@link #BASIC} and the {@link StreamViews}. */
+  public static final Schema ROW_STREAMS =
+      new Schema(SCRIPT + CREATE_FUNCTION + StreamViews.SCRIPT, StreamViews.CHANGES);
+
   /** The id of table {@code prices}. */
   public static final int KEYED_TABLE_ID =
       KEYED_TABLE.getCatalog().findTable("prices").orElseThrow().id();
@@ -289,6 +293,9 @@ public final class Schema {
 
   /** Returns the rows, in sorted order, that a window with {@code events} must have. */
   public static List<String> computeExpectedRows(String viewName, List<Event> events) {
+    if (StreamViews.contains(viewName)) {
+      return StreamViews.computeRows(viewName, events).stream().sorted().toList();
+    }
     boolean isTotals = viewName.equals("totals") || viewName.equals("running_totals");
     Map<Integer, List<Event>> groups = new TreeMap<>();
     for (Event event : events) {

@@ -16,14 +16,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
- * A table's dead letters, as blocks of finished, compressed rows. Nodes reorder and renumber the
- * blocks but never open them, so invalid input costs a node per compressed byte, as valid input
- * does.
+ * Dead letters, or the rows of a view without an aggregate, as blocks of finished, compressed rows.
+ * Nodes reorder and renumber the blocks but never open them, so such rows cost a node per
+ * compressed byte, as its input does.
  */
-final class DeadLetterBlocks implements OutputState {
+final class RowBlocks implements OutputState {
   private static final int BLOCK_OVERHEAD_BYTES = 112;
 
   private final List<Block> blocks = new ArrayList<>();
@@ -32,10 +32,28 @@ final class DeadLetterBlocks implements OutputState {
   /** The blocks that {@link #spillBlocks} has removed from {@link #blocks}. */
   private SortedEntries spilledBlocks = SortedEntries.EMPTY;
 
-  /** Adds a copy of the rows of one {@link BatchRange}, which starts at {@code firstOffset}. */
-  void addBlock(int partition, long firstOffset, ByteBuffer batches) {
+  private final boolean isSplitByPartition;
+
+  private RowBlocks(boolean isSplitByPartition) {
+    this.isSplitByPartition = isSplitByPartition;
+  }
+
+  static RowBlocks forDeadLetters() {
+    return new RowBlocks(false);
+  }
+
+  /** The rows of one partition of the table all go to one partition of the view. */
+  static RowBlocks forRowStream() {
+    return new RowBlocks(true);
+  }
+
+  /**
+   * Adds a copy of the rows of one {@link BatchRange}, which starts at {@code firstOffset}. The
+   * blocks are sorted by the first three arguments.
+   */
+  void addBlock(long timeMillis, int partition, long firstOffset, ByteBuffer batches) {
     ByteBuffer copy = ByteBuffer.allocate(batches.remaining()).put(batches.duplicate()).flip();
-    blocks.add(new Block(partition, firstOffset, copy));
+    blocks.add(new Block(timeMillis, partition, firstOffset, copy));
     memoryBytes += blocks.getLast().getMemoryBytes();
   }
 
@@ -43,7 +61,8 @@ final class DeadLetterBlocks implements OutputState {
   public void merge(ByteBuffer encoded) {
     WireReader reader = new WireReader(encoded);
     for (int count = reader.readCount(); count > 0; count--) {
-      addBlock(reader.readVarInt(), reader.readVarLong(), reader.readBuffer());
+      addBlock(
+          reader.readVarLong(), reader.readVarInt(), reader.readVarLong(), reader.readBuffer());
     }
   }
 
@@ -52,6 +71,7 @@ final class DeadLetterBlocks implements OutputState {
     WireReader reader = new WireReader(encoded);
     long rowCount = 0;
     for (int count = reader.readCount(); count > 0; count--) {
+      reader.readVarLong();
       reader.readVarInt();
       reader.readVarLong();
       rowCount += RecordBatchWriter.validateBatches(reader.readBuffer());
@@ -59,14 +79,31 @@ final class DeadLetterBlocks implements OutputState {
     return rowCount;
   }
 
-  /** Puts every block into key group 0. */
   @Override
   public ByteBuffer[] split(KeyGroups keyGroups) {
     ByteBuffer[] encoded = new ByteBuffer[keyGroups.count()];
+    List<List<Block>> members = listBlocksByKeyGroup(keyGroups);
     for (int keyGroup = 0; keyGroup < encoded.length; keyGroup++) {
-      encoded[keyGroup] = encodeBlocks(keyGroup == 0 ? blocks : List.of());
+      encoded[keyGroup] = encodeBlocks(members.get(keyGroup));
     }
     return encoded;
+  }
+
+  /**
+   * Only the first key group of each partition gets blocks, so that the order of a partition's rows
+   * does not depend on the number of key groups.
+   */
+  private List<List<Block>> listBlocksByKeyGroup(KeyGroups keyGroups) {
+    List<List<Block>> members = new ArrayList<>();
+    while (members.size() < keyGroups.count()) {
+      members.add(new ArrayList<>());
+    }
+    for (Block block : blocks) {
+      members
+          .get(isSplitByPartition ? Math.floorMod(block.partition, keyGroups.partitionCount()) : 0)
+          .add(block);
+    }
+    return members;
   }
 
   @Override
@@ -79,18 +116,31 @@ final class DeadLetterBlocks implements OutputState {
     return memoryBytes;
   }
 
-  /** Passes the blocks to {@code consumer}, as arguments of {@link #merge} of about that size. */
-  void encodeSlices(int sliceBytes, Consumer<ByteBuffer> consumer) {
-    int start = 0;
-    long byteCount = 0;
-    for (int end = 1; end <= blocks.size(); end++) {
-      byteCount += blocks.get(end - 1).getMemoryBytes();
-      if (byteCount >= sliceBytes || end == blocks.size()) {
-        consumer.accept(encodeBlocks(blocks.subList(start, end)));
-        start = end;
-        byteCount = 0;
+  /**
+   * Passes the blocks to {@code consumer} with their key group, as arguments of {@link #merge} of
+   * about {@code sliceBytes}.
+   */
+  void encodeSlices(KeyGroups keyGroups, int sliceBytes, ObjIntConsumer<ByteBuffer> consumer) {
+    List<List<Block>> membersByKeyGroup = listBlocksByKeyGroup(keyGroups);
+    for (int keyGroup = 0; keyGroup < keyGroups.count(); keyGroup++) {
+      List<Block> members = membersByKeyGroup.get(keyGroup);
+      int start = 0;
+      long byteCount = 0;
+      for (int end = 1; end <= members.size(); end++) {
+        byteCount += members.get(end - 1).getMemoryBytes();
+        if (byteCount >= sliceBytes || end == members.size()) {
+          consumer.accept(encodeBlocks(members.subList(start, end)), keyGroup);
+          start = end;
+          byteCount = 0;
+        }
       }
     }
+  }
+
+  /** Removes the blocks that are not spilled. */
+  void clear() {
+    blocks.clear();
+    memoryBytes = 0;
   }
 
   private static ByteBuffer encodeBlocks(List<Block> members) {
@@ -98,7 +148,8 @@ final class DeadLetterBlocks implements OutputState {
     WireWriter writer =
         new WireWriter(Integer.BYTES + Math.toIntExact(byteCount)).writeVarInt(members.size());
     for (Block block : members) {
-      writer.writeVarInt(block.partition).writeVarLong(block.firstOffset).writeBytes(block.batches);
+      writer.writeVarLong(block.timeMillis).writeVarInt(block.partition);
+      writer.writeVarLong(block.firstOffset).writeBytes(block.batches);
     }
     return writer.toBuffer();
   }
@@ -106,18 +157,14 @@ final class DeadLetterBlocks implements OutputState {
   /** Moves the blocks in memory to {@code store}. Only {@link #openRows} reads them again. */
   void spillBlocks(BlockStore store) {
     spilledBlocks = spilledBlocks.withRun(sortBlocks(), store);
-    blocks.clear();
-    memoryBytes = 0;
+    clear();
   }
 
   void limitFanIn(BlockStore store) {
     spilledBlocks = spilledBlocks.withLimitedFanIn(store);
   }
 
-  /**
-   * Returns the rows in order of partition, offset and view. Either all blocks or none must be
-   * spilled.
-   */
+  /** Returns the rows in the order of their blocks. Either all blocks or none must be spilled. */
   RowSource openRows() {
     Iterator<Entry> unwritten = blocks.isEmpty() ? spilledBlocks.readEntries() : sortBlocks();
     return new RowSource() {
@@ -137,18 +184,21 @@ final class DeadLetterBlocks implements OutputState {
   }
 
   private Iterator<Entry> sortBlocks() {
-    blocks.sort(Comparator.comparingInt(Block::partition).thenComparingLong(Block::firstOffset));
+    blocks.sort(
+        Comparator.comparingLong(Block::timeMillis)
+            .thenComparingInt(Block::partition)
+            .thenComparingLong(Block::firstOffset));
     return Iterators.transform(blocks.iterator(), Block::toEntry);
   }
 
-  private record Block(int partition, long firstOffset, ByteBuffer batches) {
+  private record Block(long timeMillis, int partition, long firstOffset, ByteBuffer batches) {
     long getMemoryBytes() {
       return (long) BLOCK_OVERHEAD_BYTES + batches.remaining();
     }
 
-    /** Neither number is negative, so the order of the key's bytes is theirs. */
+    /** No number is negative, so the order of the key's bytes is theirs. */
     Entry toEntry() {
-      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + Long.BYTES);
+      ByteBuffer key = ByteBuffer.allocate(Integer.BYTES + 2 * Long.BYTES).putLong(timeMillis);
       return new Entry(key.putInt(partition).putLong(firstOffset).array(), batches.duplicate());
     }
   }
