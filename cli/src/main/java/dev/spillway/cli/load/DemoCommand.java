@@ -84,7 +84,7 @@ public final class DemoCommand implements Callable<Integer> {
       output.printf("Dashboard: %s/%n%n", cluster.getTarget().httpAddresses().getFirst());
       FraudScorer scorer = FraudScorer.load(installation.getExampleUdfJar());
       RunOptions options =
-          new RunOptions(scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, "spillway demo");
+          new RunOptions(scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, null, "spillway demo");
       LoadReport report = LoadConsole.runLoad(spec, List.of(cluster.getTarget()), options, output);
       output.printf("%n%s%n", report);
       output.flush();

@@ -1,6 +1,7 @@
 package dev.spillway.cli.load;
 
 import dev.spillway.testkit.RunOptions;
+import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.generator.GeneratorProcess;
 import dev.spillway.testkit.generator.OracleWorker;
 import dev.spillway.testkit.oracle.FraudScorer;
@@ -41,6 +42,7 @@ public final class LoadCommand implements Callable<Integer> {
 
   @Mixin private final TargetOptions targetOptions = new TargetOptions();
   @Mixin private final SpecOptions specOptions = new SpecOptions();
+  @Mixin private final KeyedOptions keyedOptions = new KeyedOptions();
 
   @Option(
       names = "--udf-jar",
@@ -129,8 +131,15 @@ public final class LoadCommand implements Callable<Integer> {
     }
     CommandLine commandLine = command.commandLine();
     String arguments = String.join(" ", commandLine.getParseResult().originalArgs());
+    Target target = targetOptions.toTarget();
     RunOptions options =
-        new RunOptions(scorer, stallTimeout, null, consumersPerView, "spillway " + arguments);
+        new RunOptions(
+            scorer,
+            stallTimeout,
+            null,
+            consumersPerView,
+            keyedOptions.toSpec(target),
+            "spillway " + arguments);
     try (ServerSocket listener = new ServerSocket()) {
       if (generatorCount > 0) {
         listener.bind(resolveAddress(listenAddress), LISTEN_BACKLOG);
@@ -139,10 +148,7 @@ public final class LoadCommand implements Callable<Integer> {
       }
       LoadReport report =
           LoadConsole.runLoad(
-              specOptions.toSpec(),
-              targetOptions.toTarget().listTables(tableCount),
-              options,
-              commandLine.getErr());
+              specOptions.toSpec(), target.listTables(tableCount), options, commandLine.getErr());
       commandLine.getOut().println(report);
       commandLine.getOut().flush();
       if (reportFile != null) {

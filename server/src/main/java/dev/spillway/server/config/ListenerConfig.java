@@ -35,7 +35,8 @@ public record ListenerConfig(
     int httpPort,
     NodeAddresses advertised,
     @Nullable TlsSettings tls,
-    Set<String> allowedOrigins) {
+    Set<String> allowedOrigins,
+    Optional<Integer> maxHttpConnections) {
   public static final int DEFAULT_KAFKA_PORT = 9092;
   public static final int DEFAULT_HTTP_PORT = 8080;
 
@@ -58,7 +59,8 @@ public record ListenerConfig(
             configuration.get(HTTP_ADVERTISED_ADDRESS, new Address(internal.host(), httpPort)),
             configuration.get(Settings.NODE_ZONE, NodeAddresses.NO_ZONE)),
         readTls(configuration),
-        Set.copyOf(configuration.get(Settings.ALLOWED_ORIGINS, List.of())));
+        Set.copyOf(configuration.get(Settings.ALLOWED_ORIGINS, List.of())),
+        configuration.find(Settings.HTTP_MAX_CONNECTIONS));
   }
 
   public boolean isLoopback() {

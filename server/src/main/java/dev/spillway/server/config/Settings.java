@@ -62,6 +62,8 @@ public final class Settings {
   public static final Setting<Integer> HTTP_PORT = definePort("http.port");
   public static final Setting<Address> HTTP_ADVERTISED_ADDRESS =
       define("http.advertised-address", ValueParsers::parseAddress);
+  public static final Setting<Integer> HTTP_MAX_CONNECTIONS =
+      define("http.max-connections", createIntegerParser(1, 10_000_000));
   public static final Setting<List<String>> ALLOWED_ORIGINS =
       define("http.allowed-origins", createListParser(ValueParsers::parseOrigin));
 

@@ -28,6 +28,7 @@ import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import dev.spillway.server.http.protocol.Route;
 import dev.spillway.server.http.protocol.ServerContext;
+import dev.spillway.server.http.protocol.SharedRead;
 import dev.spillway.server.http.results.ResultsApi;
 import dev.spillway.server.http.results.WindowCache;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -56,12 +57,14 @@ final class RouteTable {
   private final ActivityHistory activity;
   private final MetricsApi metrics;
   private final Quota startingReads;
+  private final SharedRead<Boolean> latestCluster;
 
   RouteTable(
       HttpSettings settings, NodeService node, HttpThreads threads, PrometheusRegistry registry) {
     this.node = node;
     this.threads = threads;
     startingReads = new Quota(settings.limits().maxStreamedResponses());
+    latestCluster = new SharedRead<>(() -> node.awaitLatestCluster().thenApply(_ -> true));
     WindowCache cache =
         new WindowCache(
             node.getResults(),
@@ -124,7 +127,7 @@ final class RouteTable {
         forGet(
                 "/v1/views/{name}/stream",
                 READ,
-                runRead(results::openStream),
+                runLatestRead(runBlocking(results::openStream)),
                 AccessControl.TOKEN_PARAMETER,
                 ResultsApi.LAST_EVENT_ID_PARAMETER,
                 "from",
@@ -224,13 +227,14 @@ final class RouteTable {
             runBlocking(request -> StaticFiles.getAsset(request.getPathParameter()))));
   }
 
-  /**
-   * A read sees every acknowledged script and every window that any node has served. It holds a
-   * list of windows before its response counts as streamed.
-   */
+  /** A read sees every acknowledged script and every window that any node has served. */
+  private Route.Handler runLatestRead(Route.Handler handler) {
+    return CatalogLookup.withLatestCatalog(node, latestCluster::read, handler);
+  }
+
+  /** A read holds a list of windows before its response counts as streamed. */
   private Route.Handler runRead(Function<Request, Response> handler) {
-    return CatalogLookup.withLatestCatalog(
-        node,
+    return runLatestRead(
         runBlocking(
             request -> {
               if (!startingReads.tryAcquire(1)) {

@@ -282,6 +282,7 @@ public final class Node implements AutoCloseable {
     HttpSettings http =
         HttpSettings.withDefaults(new InetSocketAddress(listeners.bindHost(), listeners.httpPort()))
             .withAllowedOrigins(listeners.allowedOrigins());
+    http = listeners.maxHttpConnections().map(http::withMaxConnections).orElse(http);
     addResource(HttpEndpoint.start(http.withTls(tls), service, config.security(), registry));
     KafkaServer kafka =
         addResource(

@@ -16,8 +16,11 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventStreamTest extends EndpointFixture {
   private static final String PATH = "/v1/views/sales/stream";
@@ -207,11 +210,117 @@ class EventStreamTest extends EndpointFixture {
     restartEndpoint(
         SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, 1 << 20, Duration.ofMinutes(1))),
         TokenSecurity.OPEN);
-    Subscriber subscriber = subscribe(PATH);
-    assertError(sendGet("/v1/receipts"), 429, "overloaded", "limit of 1 concurrent readers");
-    dropView();
-    assertThat(subscriber.readFinalError()).isEqualTo("view_dropped");
+    node.results.publishWindow(createRows(50_000, 1));
+    try (Socket socket = sendRaw("GET /v1/views/sales/windows HTTP/1.0\r\n\r\n")) {
+      assertThat(socket.getInputStream().read()).isEqualTo('H');
+      assertError(sendGet("/v1/receipts"), 429, "overloaded", "limit of 1 concurrent readers");
+    }
     await().until(() -> sendGet("/v1/receipts").statusCode() == 200);
+  }
+
+  @Test
+  void streamsLeaveAConnectionForOtherRequests() throws Exception {
+    List<Subscriber> subscribers = fillStreamLimit();
+    assertThat(sendGet("/v1/receipts").statusCode()).isEqualTo(200);
+    assertError(sendGet(PATH), 429, "overloaded", "limit of 63 event streams");
+    dropView();
+    assertThat(subscribers.getFirst().readFinalError()).isEqualTo("view_dropped");
+  }
+
+  private List<Subscriber> fillStreamLimit() throws Exception {
+    restartEndpoint(SETTINGS.withMaxConnections(64), TokenSecurity.OPEN);
+    List<Subscriber> subscribers = new ArrayList<>();
+    for (int i = 0; i < 63; i++) {
+      subscribers.add(subscribe(PATH + "?key.product=" + i));
+    }
+    return subscribers;
+  }
+
+  @Test
+  void keyedSubscribersGetEachWindowOnceWheneverTheyJoin() throws Exception {
+    Subscriber first = subscribe(PATH + "?key.product=0");
+    String initialId = first.lastEventId;
+    List<Subscriber> subscribers = new ArrayList<>(List.of(first));
+    Thread publisher =
+        Thread.ofPlatform()
+            .start(
+                () -> {
+                  for (int i = 0; i < 200; i++) {
+                    node.results.publishWindow(createRows(i % 7 == 0 ? 0 : 50, i));
+                    LockSupport.parkNanos(1_000_000);
+                  }
+                });
+    for (int key = 1; key < 50; key++) {
+      subscribers.add(subscribe(PATH + "?key.product=" + key, "Last-Event-ID", initialId));
+    }
+    publisher.join();
+    for (int key = 0; key < 50; key++) {
+      for (int i = 0; i < 200; i++) {
+        JsonNode window = subscribers.get(key).readEvent();
+        assertThat(window.path("rows").toString())
+            .isEqualTo("[" + (i % 7 == 0 ? "" : createRows(50, i).get(key)) + "]");
+        assertThat(window.path("row_count").asInt()).isEqualTo(i % 7 == 0 ? 0 : 1);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"key.product=7&key.product=29999", "key.country=US&limit=3", "key.country=US"})
+  void currentSubscriberGetsWhatAReadOfTheWindowGives(String query) throws Exception {
+    Subscriber subscriber = subscribe(PATH + "?" + query);
+    for (int rowCount : List.of(8, 200, 30_000, 0, 500, 8)) {
+      node.results.publishWindow(createRows(rowCount, 1));
+      assertThat(subscriber.readEvent())
+          .isEqualTo(getJson("/v1/views/sales/windows/latest?" + query));
+    }
+  }
+
+  @Test
+  void windowLargerThanTheCacheReachesKeyedSubscribers() throws Exception {
+    restartEndpoint(SETTINGS.withWindowCacheBytes(1 << 20), TokenSecurity.OPEN);
+    Subscriber subscriber = subscribe(PATH + "?key.product=0");
+    for (int rowCount : List.of(1, 50_000, 1)) {
+      node.results.publishWindow(createRows(rowCount, rowCount));
+      assertRows(subscriber.readEvent(), 1, rowCount);
+    }
+  }
+
+  @Test
+  void stalledKeyedSubscriberDelaysNobodyAndMissesNothing() throws Exception {
+    // Without large buffers, too.
+    restartEndpoint(
+        SETTINGS.withLimits(new HttpLimits(10, 0, 1 << 20, 1 << 20, Duration.ofMinutes(1))),
+        TokenSecurity.OPEN);
+    try (Socket socket = sendRaw("GET " + PATH + "?key.country=US HTTP/1.0\r\n\r\n")) {
+      Subscriber stalled = new Subscriber(socket.getInputStream());
+      Subscriber healthy = subscribe(PATH + "?key.country=US");
+      for (int i = 0; i < 300; i++) {
+        node.results.publishWindow(createRows(i % 50 == 0 ? 400 : 60, i));
+        assertRows(healthy.readEvent(), i % 50 == 0 ? 400 : 60, i);
+      }
+      for (int i = 0; i < 300; i++) {
+        assertRows(stalled.readEvent(), i % 50 == 0 ? 400 : 60, i);
+      }
+    }
+  }
+
+  @Test
+  void idleKeyedSubscriberGetsHeartbeatsUntilItsNodeIsIsolated() throws Exception {
+    Subscriber subscriber = subscribe(PATH + "?key.product=1");
+    assertThat(subscriber.readField(": ")).isEqualTo("heartbeat");
+    node.isServing = false;
+    assertThat(subscriber.readFinalError()).isEqualTo("unavailable");
+  }
+
+  @Test
+  void keyedSubscriberThatDisconnectsIsForgotten() throws Exception {
+    try (Socket socket = sendRaw("GET " + PATH + "?key.product=0 HTTP/1.0\r\n\r\n")) {
+      Subscriber subscriber = new Subscriber(socket.getInputStream());
+      node.results.publishWindow(createRows(3, 1));
+      assertRows(subscriber.readEvent(), 1, 1);
+    }
+    await().until(() -> getMetric("spillway_http_subscribers") == 0);
   }
 
   @Test
@@ -239,10 +348,7 @@ class EventStreamTest extends EndpointFixture {
 
   @Test
   void eventSourceGetsRetriableErrorsAsEventsAndKeepsItsPosition() throws Exception {
-    restartEndpoint(
-        SETTINGS.withLimits(new HttpLimits(10, 1, 1 << 20, 1 << 20, Duration.ofMinutes(1))),
-        TokenSecurity.OPEN);
-    String id = subscribe(PATH).lastEventId;
+    String id = fillStreamLimit().getFirst().lastEventId;
     String[] headers = {"Accept", "text/event-stream", "Last-Event-ID", id};
     assertThat(subscribe(PATH, headers).readFinalError()).isEqualTo("overloaded");
     assertError(sendGet(PATH + "?limit=x", headers), 400, "invalid_request", "limit");

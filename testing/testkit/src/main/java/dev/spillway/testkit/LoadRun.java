@@ -2,6 +2,7 @@ package dev.spillway.testkit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.spillway.testkit.check.KeyedLog;
 import dev.spillway.testkit.check.ResultChecker;
 import dev.spillway.testkit.check.Subscriber;
 import dev.spillway.testkit.check.TopicLog;
@@ -17,11 +18,14 @@ import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.ShardAssignment;
 import dev.spillway.testkit.generator.TrailerProducer;
 import dev.spillway.testkit.generator.UnsentRange;
+import dev.spillway.testkit.http.KeyedSubscriberSpec;
+import dev.spillway.testkit.http.KeyedSubscribers;
 import dev.spillway.testkit.report.BurstAnalysis;
 import dev.spillway.testkit.report.ClusterMonitor;
 import dev.spillway.testkit.report.DelayBreakdown;
 import dev.spillway.testkit.report.Figures;
 import dev.spillway.testkit.report.Hardware;
+import dev.spillway.testkit.report.KeyedFigures;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.PhaseFigures;
@@ -78,6 +82,7 @@ public final class LoadRun implements Closeable {
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Shard> shards = new ArrayList<>();
   private @Nullable TrailerProducer trailer;
+  private @Nullable KeyedSubscribers keyedSubscribers;
   private @Nullable RunClock clock;
 
   private LoadRun(LoadSpec spec, Target target, RunOptions options, ClusterMonitor monitor) {
@@ -135,6 +140,14 @@ public final class LoadRun implements Closeable {
         partitionCount = subscribers.getLast().seekToEnd(index, count, options.stallTimeout());
       }
     }
+    KeyedSubscriberSpec keyed = options.keyedSubscribers();
+    if (keyed != null) {
+      KeyedLog log =
+          new KeyedLog(spec.workload().getKeyedView(), keyed.count(), target, violations);
+      checker.addKeyedLog(log);
+      keyedSubscribers = new KeyedSubscribers(keyed, target, log);
+      keyedSubscribers.openStreams(options.stallTimeout());
+    }
     for (Shard shard : shards) {
       shard.awaitReady();
     }
@@ -176,6 +189,9 @@ public final class LoadRun implements Closeable {
   private void startSending(RunClock runClock) throws IOException {
     clock = runClock;
     subscribers.forEach(subscriber -> subscriber.start(runClock));
+    if (keyedSubscribers != null) {
+      keyedSubscribers.start(runClock);
+    }
     for (Shard shard : shards) {
       shard.start(runClock);
     }
@@ -281,7 +297,14 @@ public final class LoadRun implements Closeable {
         BurstAnalysis.listLateWindows(spec.rates(), windows, timelines),
         Figures.computeSeconds(delaysBySecond, unsentBySecond, monitor.getSamples()),
         windows,
-        nodeTimelines);
+        nodeTimelines,
+        keyedSubscribers == null
+            ? null
+            : KeyedFigures.compute(
+                keyedSubscribers.getLog(),
+                keyedSubscribers.getResumptionCount(),
+                spec.rates(),
+                windows));
   }
 
   /** Asks the shards also if there are no figures, because remote generators wait for the query. */
@@ -304,6 +327,9 @@ public final class LoadRun implements Closeable {
   public void close() throws IOException {
     monitor.close();
     subscribers.forEach(Subscriber::close);
+    if (keyedSubscribers != null) {
+      keyedSubscribers.close();
+    }
     if (trailer != null) {
       trailer.close();
     }

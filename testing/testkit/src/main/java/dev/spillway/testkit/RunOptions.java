@@ -1,5 +1,6 @@
 package dev.spillway.testkit;
 
+import dev.spillway.testkit.http.KeyedSubscriberSpec;
 import dev.spillway.testkit.oracle.FraudScorer;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param stallTimeout how long to wait without progress for metadata, acknowledgements or rows
  * @param remoteGenerators the other generator processes, or null for none
  * @param consumersPerView how many consumers share the partitions of a topic
+ * @param keyedSubscribers null for none
  * @param command recorded in the report
  */
 public record RunOptions(
@@ -19,10 +21,11 @@ public record RunOptions(
     Duration stallTimeout,
     @Nullable RemoteGenerators remoteGenerators,
     int consumersPerView,
+    @Nullable KeyedSubscriberSpec keyedSubscribers,
     String command) {
 
   public static final RunOptions DEFAULT =
-      new RunOptions(null, Duration.ofSeconds(60), null, 1, "");
+      new RunOptions(null, Duration.ofSeconds(60), null, 1, null, "");
 
   /**
    * Generator processes that join through {@code listener}. The process of the run then sends
@@ -38,14 +41,20 @@ public record RunOptions(
   }
 
   public RunOptions withScorer(FraudScorer value) {
-    return new RunOptions(value, stallTimeout, remoteGenerators, consumersPerView, command);
+    return new RunOptions(
+        value, stallTimeout, remoteGenerators, consumersPerView, keyedSubscribers, command);
   }
 
   public RunOptions withStallTimeout(Duration value) {
-    return new RunOptions(scorer, value, remoteGenerators, consumersPerView, command);
+    return new RunOptions(
+        scorer, value, remoteGenerators, consumersPerView, keyedSubscribers, command);
+  }
+
+  public RunOptions withKeyedSubscribers(KeyedSubscriberSpec value) {
+    return new RunOptions(scorer, stallTimeout, remoteGenerators, consumersPerView, value, command);
   }
 
   public RunOptions withRemoteGenerators(RemoteGenerators value) {
-    return new RunOptions(scorer, stallTimeout, value, consumersPerView, command);
+    return new RunOptions(scorer, stallTimeout, value, consumersPerView, keyedSubscribers, command);
   }
 }

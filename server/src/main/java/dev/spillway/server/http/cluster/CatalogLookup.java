@@ -10,6 +10,7 @@ import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Route;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Resolves names in request paths. A node with a possibly stale catalog answers 503, not 404. */
 public final class CatalogLookup {
@@ -17,10 +18,15 @@ public final class CatalogLookup {
 
   /** Returns a handler that runs {@code handler} once the node knows all committed changes. */
   public static Route.Handler withLatestCatalog(NodeService node, Route.Handler handler) {
+    return withLatestCatalog(node, node::awaitLatestCluster, handler);
+  }
+
+  /** The same, with a {@code barrier} that stands for {@link NodeService#awaitLatestCluster}. */
+  public static Route.Handler withLatestCatalog(
+      NodeService node, Supplier<CompletableFuture<?>> barrier, Route.Handler handler) {
     return request -> {
       checkServing(node.getCluster());
-      return node.awaitLatestCluster()
-          .thenComposeAsync(_ -> handler.handle(request), request.getEventLoop());
+      return barrier.get().thenComposeAsync(_ -> handler.handle(request), request.getEventLoop());
     };
   }
 

@@ -252,11 +252,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         state == State.RESPONDING
             && response.bodyWriter != null
             && !head.method().equals(HttpMethod.HEAD);
-    if (isStreamed && !server.streamedResponses.tryAcquire(1)) {
+    Quota readers = response.isEventStream() ? server.eventStreams : server.streamedResponses;
+    if (isStreamed && !readers.tryAcquire(1)) {
       String message =
           "the node is at its limit of "
-              + server.limits.maxStreamedResponses()
-              + " concurrent readers of results";
+              + readers.getLimit()
+              + (response.isEventStream() ? " event streams" : " concurrent readers of results");
       respond(context, exchange, ApiException.forOverload(message).toResponse());
       return;
     }
@@ -280,7 +281,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                   CorsPolicy.addHeaders(response, allowedOrigin),
                   isChunkable,
                   keepAlive)
-              .addListener(_ -> server.streamedResponses.release(1));
+              .addListener(_ -> readers.release(1));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
       sent = sendComplete(context, EventStreams.adaptError(head, response), keepAlive);

@@ -25,6 +25,10 @@ public final class Quota {
     usage.addAndGet(-amount);
   }
 
+  long getLimit() {
+    return limit;
+  }
+
   public long getUsage() {
     return usage.get();
   }

@@ -54,6 +54,15 @@ public final class Response {
     return new Response(200, contentType, new byte[0], bodyWriter);
   }
 
+  /** Returns a stream of server-sent events, which holds little memory however long it lasts. */
+  public static Response ofEventStream(BodyWriter bodyWriter) {
+    return ofStream(EventStreams.MEDIA_TYPE, bodyWriter).withHeader("x-accel-buffering", "no");
+  }
+
+  boolean isEventStream() {
+    return headers.contains(HttpHeaderNames.CONTENT_TYPE, EventStreams.MEDIA_TYPE, false);
+  }
+
   public Response withHeader(CharSequence name, String value) {
     headers.set(name, value);
     return this;

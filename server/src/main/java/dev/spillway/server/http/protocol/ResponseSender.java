@@ -93,7 +93,7 @@ final class ResponseSender {
   /** Returns the failure, if any. */
   private static Optional<Exception> runWriter(
       Channel channel, ServerContext server, Response.BodyWriter writer) {
-    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout());
+    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout(), server.largeBuffers);
     try {
       writer.writeBody(output);
       output.flush();

@@ -16,6 +16,8 @@ public final class ServerContext {
   final Executor virtualThreads;
   final ConnectionTable connections;
   final Quota streamedResponses;
+  final Quota eventStreams;
+  final Quota largeBuffers;
   final Quota bodyBytes;
   final AtomicInteger pendingRequestCount = new AtomicInteger();
   final Counter stalledClients;
@@ -36,6 +38,8 @@ public final class ServerContext {
     this.virtualThreads = virtualThreads;
     connections = new ConnectionTable(limits, eventLoopCount);
     streamedResponses = new Quota(limits.maxStreamedResponses());
+    eventStreams = new Quota(limits.computeMaxEventStreams());
+    largeBuffers = new Quota(2 * limits.maxStreamedResponses());
     bodyBytes = new Quota(limits.maxBufferedBodyBytes());
     responses =
         Counter.builder()

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class PublicationFeed {
   private static final int PAGE_SIZE = 64;
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final ResultStreams results;
   private final Map<Integer, Snapshot> snapshots = new ConcurrentHashMap<>();
@@ -41,6 +42,7 @@ final class PublicationFeed {
     private final int streamId;
     private final CountDownLatch isSuperseded = new CountDownLatch(1);
     private final Map<Long, CompletableFuture<WindowPage>> pages = new ConcurrentHashMap<>();
+    private volatile boolean isTimedOut;
 
     private Snapshot(int streamId) {
       this.streamId = streamId;
@@ -57,11 +59,16 @@ final class PublicationFeed {
       }
     }
 
-    /** A timeout discards the snapshot, so that a drop, which publishes nothing, is noticed too. */
-    void awaitPublication(Duration timeout) throws InterruptedException {
-      if (!isSuperseded.await(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+    /**
+     * Returns false after a timeout. That discards the snapshot, so that a drop, which publishes
+     * nothing, is noticed too.
+     */
+    boolean awaitPublication() throws InterruptedException {
+      if (!isSuperseded.await(POLL_INTERVAL.toNanos(), TimeUnit.NANOSECONDS)) {
+        isTimedOut = true;
         discard();
       }
+      return !isTimedOut;
     }
 
     private void discard() {

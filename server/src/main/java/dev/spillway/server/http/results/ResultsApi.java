@@ -13,16 +13,17 @@ import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.ApiException;
-import dev.spillway.server.http.protocol.EventStreams;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
+import dev.spillway.server.http.protocol.SharedRead;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -41,10 +42,14 @@ public final class ResultsApi {
   private static final int DEFAULT_RECENT_ROWS = 100;
   private static final int MAX_RECENT_ROWS = 10_000;
 
+  private record ViewState(WindowRange range, StreamGaps gaps) {}
+
   private final NodeService node;
   private final ResultStreams results;
   private final WindowCache cache;
   private final PublicationFeed feed;
+  private final WindowBroadcaster broadcaster;
+  private final Map<Integer, SharedRead<ViewState>> viewStates = new ConcurrentHashMap<>();
   private final AtomicInteger subscriberCount = new AtomicInteger();
 
   public ResultsApi(NodeService node, WindowCache cache, Executor virtualThreads) {
@@ -52,6 +57,7 @@ public final class ResultsApi {
     this.results = node.getResults();
     this.cache = cache;
     this.feed = new PublicationFeed(results, virtualThreads);
+    this.broadcaster = new WindowBroadcaster(feed, cache, virtualThreads);
   }
 
   public int getSubscriberCount() {
@@ -66,18 +72,19 @@ public final class ResultsApi {
         output -> {
           subscriberCount.incrementAndGet();
           try {
-            new Subscription(node, feed, cursor, request.getUser()).writeBody(output);
+            new Subscription(node, feed, broadcaster, cursor, request.getUser(), output)
+                .writeStream();
           } finally {
             subscriberCount.decrementAndGet();
           }
         };
-    return Response.ofStream(EventStreams.MEDIA_TYPE, writer).withHeader("x-accel-buffering", "no");
+    return Response.ofEventStream(writer);
   }
 
   public Response getLatestWindow(Request request) {
     ViewDefinition view = getView(request);
     WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
-    WindowPage page = listWindows(view, getRange(view).endMillis() - 1, 1);
+    WindowPage page = listWindows(view, loadState(view).range().endMillis() - 1, 1);
     if (page.windows().isEmpty()) {
       throw new ApiException(
           404, "no_window", "view " + view.name() + " has no complete window yet");
@@ -114,7 +121,7 @@ public final class ResultsApi {
             .put("published_to", Json.formatTime(page.range().endMillis()))
             .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
     ArrayNode lostHistory = header.putArray("lost_history");
-    for (LostHistory.Interval lost : loadGaps(view).listIntervals(fromMillis, toMillis)) {
+    for (LostHistory.Interval lost : loadState(view).gaps().listIntervals(fromMillis, toMillis)) {
       lostHistory
           .addObject()
           .put("from", Json.formatTime(lost.startMillis()))
@@ -172,8 +179,9 @@ public final class ResultsApi {
   private WindowCursor openWindowCursor(Request request) {
     ViewDefinition view = getView(request);
     WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
-    WindowRange range = getRange(view);
-    StreamGaps gaps = loadGaps(view);
+    ViewState state = loadState(view);
+    WindowRange range = state.range();
+    StreamGaps gaps = state.gaps();
     Optional<EventId> lastId = EventId.findResumePosition(request, view.id());
     lastId.ifPresent(id -> gaps.checkWindowPosition(id.position(), id.sinceMillis()));
     Optional<Long> position = lastId.map(EventId::position);
@@ -230,16 +238,24 @@ public final class ResultsApi {
     return CatalogLookup.getView(node.getCluster(), request);
   }
 
-  private WindowRange getRange(ViewDefinition view) {
-    return listWindows(view, 0, 0).range();
-  }
-
   private WindowPage listWindows(ViewDefinition view, long fromMillis, int limit) {
     return awaitViewRead(view, results.listWindows(view.id(), fromMillis, limit));
   }
 
-  private StreamGaps loadGaps(ViewDefinition view) {
-    return new StreamGaps(awaitViewRead(view, results.listGaps(view.id())));
+  private ViewState loadState(ViewDefinition view) {
+    return awaitViewRead(view, viewStates.computeIfAbsent(view.id(), this::createStateRead).read());
+  }
+
+  private SharedRead<ViewState> createStateRead(int viewId) {
+    return new SharedRead<>(() -> readState(viewId));
+  }
+
+  private CompletableFuture<ViewState> readState(int viewId) {
+    return results
+        .listWindows(viewId, 0, 0)
+        .thenCombine(
+            results.listGaps(viewId),
+            (page, gaps) -> new ViewState(page.range(), new StreamGaps(gaps)));
   }
 
   private static <T> T awaitViewRead(ViewDefinition view, CompletableFuture<T> read) {

@@ -10,7 +10,6 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.server.api.RowScope;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,10 +36,10 @@ record RowQuery(
     boolean isDescending,
     int limit) {
   private static final int NO_LIMIT = Integer.MAX_VALUE;
-  private static final String ERROR_MEMBER = "_error";
   private static final int VALUE_OVERHEAD_BYTES = 128;
 
   static final RowQuery ALL = new RowQuery(Map.of(), null, null, false, false, NO_LIMIT);
+  static final String ERROR_MEMBER = "_error";
   static final String OMITTED_COUNT_MEMBER = "_omitted_group_count";
   static final String FILTER_PREFIX = "key.";
   static final String JSON_FILTER_PREFIX = "key_json.";
@@ -102,6 +101,11 @@ record RowQuery(
     return !filters.isEmpty() || scope != null;
   }
 
+  /** Returns whether an index finds the rows, in their final order. */
+  boolean isKeyed() {
+    return orderColumn == null && (!filters.isEmpty() || (scope != null && !scope.isEmpty()));
+  }
+
   /**
    * Returns a query whose limit selects the first ranks of an overall top-k in any stored order.
    */
@@ -135,57 +139,9 @@ record RowQuery(
         .sum();
   }
 
-  /** Applies the filters and the limit, in the stored order. A large row is never copied. */
+  /** Applies the filters and the limit, in the stored order. */
   RowSet selectRows(RowSet rows) {
-    BitSet matches = findMatches(rows);
-    if (rows.isLargeRow() && !matches.isEmpty() && limit > 0) {
-      return rows;
-    }
-    return RowSet.copyOf(
-        matches.stream().limit(limit).mapToObj(rows::getRow).toList(),
-        matches.cardinality(),
-        rows.getRowCount());
-  }
-
-  BitSet findMatches(RowSet rows) {
-    BitSet matches = new BitSet();
-    matches.set(0, rows.getRowCount());
-    filters.forEach(
-        (column, values) -> {
-          BitSet columnMatches = findValues(rows, column, values);
-          rows.findRows(column, ColumnValue.NULL)
-              .filter(row -> rows.hasMember(row, ERROR_MEMBER))
-              .forEach(columnMatches::set);
-          matches.and(columnMatches);
-        });
-    if (scope != null) {
-      scope.forEach((column, values) -> matches.and(findValues(rows, column, values)));
-      Set<String> columns = scope.keySet();
-      for (int row = matches.nextSetBit(0); row >= 0; row = matches.nextSetBit(row + 1)) {
-        matches.set(row, isKeyKnown(rows, row, columns));
-      }
-    }
-    return matches;
-  }
-
-  private static BitSet findValues(RowSet rows, String column, Set<ColumnValue> values) {
-    BitSet matches = new BitSet();
-    values.forEach(value -> rows.findRows(column, value).forEach(matches::set));
-    return matches;
-  }
-
-  /**
-   * A column also reads as NULL if it failed, or if the row's definition did not have it. A row
-   * that reports omitted groups names one of any key.
-   */
-  private static boolean isKeyKnown(RowSet rows, int row, Set<String> columns) {
-    if (!rows.hasMember(row, ERROR_MEMBER)) {
-      return columns.stream().allMatch(column -> rows.hasMember(row, column));
-    }
-    return columns.isEmpty()
-        || (!rows.hasMember(row, OMITTED_COUNT_MEMBER)
-            && columns.stream()
-                .noneMatch(column -> rows.readKey(row, column).equals(ColumnValue.NULL)));
+    return RowSelector.copyMatches(rows, new RowSelector(this).findMatches(rows), limit);
   }
 
   private static DataType getColumnType(ViewDefinition view, String column) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -22,7 +21,7 @@ final class RowSet {
   private static final int OVERHEAD_BYTES = 512;
 
   /** A row's end offset and one index entry. */
-  private static final long ROW_OVERHEAD_BYTES = Integer.BYTES + Long.BYTES;
+  private static final long ROW_OVERHEAD_BYTES = Integer.BYTES + ColumnIndex.BYTES_PER_ROW;
 
   /** The usual size of the batch that takes a decoding past its limit. */
   private static final int LAST_BATCH_BYTES = 128 << 10;
@@ -41,8 +40,7 @@ final class RowSet {
   private final long matchedCount;
   private final long scannedCount;
 
-  /** Per column, sorted entries that hold a value's hash in the high half and a row in the low. */
-  private final Map<String, long[]> indexes = new ConcurrentHashMap<>();
+  private final Map<String, ColumnIndex> indexes = new ConcurrentHashMap<>();
 
   private RowSet(byte[] json, int[] rowEnds, long matchedCount, long scannedCount) {
     this.json = json;
@@ -138,14 +136,12 @@ final class RowSet {
     return ByteBuffer.wrap(json, getStart(row), getLength(row));
   }
 
-  /** Uses an index that the first lookup in {@code column} builds for all later ones. */
-  IntStream findRows(String column, ColumnValue value) {
-    long[] index = indexes.computeIfAbsent(column, this::buildIndex);
-    int searchResult = Arrays.binarySearch(index, createIndexEntry(value, 0));
-    return IntStream.range(searchResult < 0 ? -searchResult - 1 : searchResult, index.length)
-        .takeWhile(position -> (int) (index[position] >> Integer.SIZE) == value.hashCode())
-        .map(position -> (int) index[position])
-        .filter(row -> readKey(row, column).equals(value));
+  /** Returns the index of {@code column}, which the first call builds. */
+  ColumnIndex getIndex(String column) {
+    ColumnIndex index = indexes.get(column);
+    return index != null
+        ? index
+        : indexes.computeIfAbsent(column, _ -> new ColumnIndex(this, column));
   }
 
   /** Returns a value for comparisons with filters. */
@@ -153,9 +149,20 @@ final class RowSet {
     return readValue(row, column, MAX_KEY_BYTES).orElse(LONG_KEY);
   }
 
-  boolean hasMember(int row, String name) {
+  /** {@code name} starts with an underscore, so that most rows need no parser. */
+  boolean hasReservedMember(int row, String name) {
+    for (int index = getStart(row) + 1; index < rowEnds[row]; index++) {
+      if (json[index] == '_' && json[index - 1] == '"') {
+        return findValueOffset(row, name) >= 0;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the offset of the value of {@code column} in its row, or -1 if there is none. */
+  int findValueOffset(int row, String column) {
     try (JsonParser parser = createParser(row)) {
-      return skipToValue(parser, name);
+      return skipToValue(parser, column) ? (int) parser.currentTokenLocation().getByteOffset() : -1;
     } catch (IOException e) {
       throw new UncheckedIOException("result row " + row + " is not a JSON object", e);
     }
@@ -201,22 +208,11 @@ final class RowSet {
     return false;
   }
 
-  private long[] buildIndex(String column) {
-    long[] index = new long[rowEnds.length];
-    Arrays.setAll(index, row -> createIndexEntry(readKey(row, column), row));
-    Arrays.sort(index);
-    return index;
-  }
-
-  private static long createIndexEntry(ColumnValue value, int row) {
-    return (long) value.hashCode() << Integer.SIZE | row;
-  }
-
-  private int getStart(int row) {
+  int getStart(int row) {
     return row == 0 ? 0 : rowEnds[row - 1] + 1;
   }
 
-  private int getLength(int row) {
+  int getLength(int row) {
     return rowEnds[row] - getStart(row);
   }
 

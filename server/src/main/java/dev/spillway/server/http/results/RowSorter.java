@@ -28,6 +28,7 @@ final class RowSorter {
   }
 
   private final RowQuery query;
+  private final RowSelector selector;
   private final String column;
   private final long maxBytes;
   private final Comparator<Candidate> order;
@@ -38,6 +39,7 @@ final class RowSorter {
 
   RowSorter(RowQuery query, String column, long maxBytes) {
     this.query = query;
+    selector = new RowSelector(query);
     this.column = column;
     this.maxBytes = maxBytes;
     // Ties keep the stored order, so that every node, and every evaluation, gives the same bytes.
@@ -56,7 +58,9 @@ final class RowSorter {
 
   /** Throws {@link ApiException} if the rows within the query's limit exceed {@code maxBytes}. */
   void addPage(RowSet page) {
-    query.findMatches(page).stream().forEach(row -> addMatch(readCandidate(page, row)));
+    for (int row : selector.findMatches(page)) {
+      addMatch(readCandidate(page, row));
+    }
     scannedCount += page.getRowCount();
   }
 
@@ -72,7 +76,8 @@ final class RowSorter {
         page.readValue(row, column, maxBytes / 4).orElseThrow(this::createSizeError);
     ColumnValue value = query.isTimeOrder() ? stored.convertToTime() : stored;
     boolean isGroup =
-        !value.equals(ColumnValue.NULL) || !page.hasMember(row, RowQuery.OMITTED_COUNT_MEMBER);
+        !value.equals(ColumnValue.NULL)
+            || !page.hasReservedMember(row, RowQuery.OMITTED_COUNT_MEMBER);
     return new Candidate(isGroup, value, scannedCount + row, page.getRow(row));
   }
 

@@ -93,6 +93,10 @@ public final class WindowCache {
     return totalBytes;
   }
 
+  long getMaxBytes() {
+    return maxBytes;
+  }
+
   /** Blocks. A sort has no timeout as a whole, only for each page that it reads. */
   RowSet awaitRows(Key key, boolean isRecent) {
     CompletableFuture<RowSet> rows = getRows(key, isRecent);

@@ -1,5 +1,7 @@
 package dev.spillway.server.http.results;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -9,7 +11,11 @@ import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Writes windows of one view as JSON objects, page by page. While the client is not reading, only a
@@ -23,14 +29,78 @@ final class WindowWriter {
   /** A long scan with few matches sends a space this often, so that both ends see a live peer. */
   private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofSeconds(1);
 
+  /** A selection within both bounds is cheaper to repeat than to cache. */
+  private static final int MAX_LOOKUP_ROWS = 512;
+
+  private static final int MAX_LOOKUP_BYTES = 64 * 1024;
+
   private final WindowCache cache;
   private final ViewDefinition view;
   private final RowQuery query;
+  private final RowSelector selector;
 
   WindowWriter(WindowCache cache, ViewDefinition view, RowQuery query) {
     this.cache = cache;
     this.view = view;
     this.query = query;
+    selector = new RowSelector(query);
+  }
+
+  /** Returns the broadcast that can serve the query, if it is keyed. */
+  Optional<WindowBroadcaster.Topic> findTopic() {
+    return query.isKeyed()
+        ? Optional.of(new WindowBroadcaster.Topic(view.id(), view.name(), selector.getColumns()))
+        : Optional.empty();
+  }
+
+  /** Returns a window's JSON object up to its first row. */
+  static byte[] encodeHeader(String viewName, Window window, boolean isScoped) {
+    ObjectNode header =
+        Json.createObject()
+            .put("view", viewName)
+            .put("window_start", Json.formatTime(window.windowStartMillis()))
+            .put("window_end", Json.formatTime(window.endMillis()));
+    // The counts cover the events of every key.
+    if (!isScoped) {
+      header
+          .put("acknowledged_count", window.acknowledgedCount())
+          .put("dead_letter_count", window.deadLetterCount());
+    }
+    if (window.skippedCount() > 0) {
+      header.put("skipped", true);
+    }
+    return Json.encodeWithOpenArray(header, "rows");
+  }
+
+  /** The count comes last, because a filter knows it only after the last page. */
+  private static String formatTrailer(long rowCount) {
+    return "],\"row_count\":" + rowCount + "}";
+  }
+
+  /**
+   * Adds the JSON object of {@code window} to {@code parts}, without copying a row. Returns false
+   * if the query selects too much for that. The query must be keyed.
+   */
+  boolean collectWindow(DecodedWindow window, List<ByteBuffer> parts) {
+    parts.add(ByteBuffer.wrap(query.scope() == null ? window.header() : window.scopedHeader()));
+    int matchedCount = 0;
+    for (RowSet page : window.pages()) {
+      int[] matches = selector.findMatches(page, MAX_LOOKUP_ROWS - matchedCount);
+      if (matches == null) {
+        return false;
+      }
+      for (int row : matches) {
+        if (matchedCount < query.limit()) {
+          if (matchedCount > 0) {
+            parts.add(ByteBuffer.wrap(SEPARATOR));
+          }
+          parts.add(page.getRow(row));
+        }
+        matchedCount++;
+      }
+    }
+    parts.add(ByteBuffer.wrap(formatTrailer(matchedCount).getBytes(UTF_8)));
+    return true;
   }
 
   /** Returns a writer for the current definition of the view, if it has been replaced. */
@@ -63,6 +133,9 @@ final class WindowWriter {
     /** Whether the current page is one large row, which the query has selected. */
     private boolean isLargeRowSelected;
 
+    /** Whether the query has selected too much from a page to look the rest up. */
+    private boolean isSelectionCached;
+
     private PreparedWindow(Window window, WindowRange published) {
       this.window = window;
       Duration age = Duration.ofMillis(published.endMillis() - window.endMillis());
@@ -73,7 +146,7 @@ final class WindowWriter {
     }
 
     void writeTo(BodyOutput output) throws IOException, InterruptedException {
-      output.write(Json.encodeWithOpenArray(createHeader(), "rows"));
+      output.write(encodeHeader(view.name(), window, query.scope() != null));
       long lastFlushNanos = System.nanoTime();
       while (hasNextPage()) {
         if (!offerPage(output)) {
@@ -85,24 +158,7 @@ final class WindowWriter {
         output.flush();
         lastFlushNanos = System.nanoTime();
       }
-      // The count comes last, because a filter knows it only after the last page.
-      output.write(
-          "],\"row_count\":" + (query.isSelective() ? matchedCount : window.rowCount()) + "}");
-    }
-
-    private ObjectNode createHeader() {
-      ObjectNode header =
-          Json.createObject()
-              .put("view", view.name())
-              .put("window_start", Json.formatTime(window.windowStartMillis()))
-              .put("window_end", Json.formatTime(window.endMillis()));
-      // The counts cover the events of every key.
-      if (query.scope() == null) {
-        header
-            .put("acknowledged_count", window.acknowledgedCount())
-            .put("dead_letter_count", window.deadLetterCount());
-      }
-      return window.skippedCount() > 0 ? header.put("skipped", true) : header;
+      output.write(formatTrailer(query.isSelective() ? matchedCount : window.rowCount()));
     }
 
     private boolean hasNextPage() {
@@ -137,12 +193,24 @@ final class WindowWriter {
     }
 
     private RowSet getPage() {
-      WindowCache.Key key =
-          new WindowCache.Key(
-              view.id(), window, scannedCount, isLargeRowSelected ? RowQuery.ALL : remainingQuery);
-      RowSet page = cache.awaitRows(key, System.nanoTime() - recentUntilNanos < 0);
+      if (query.isKeyed() && !isSelectionCached) {
+        RowSet stored = awaitRows(RowQuery.ALL);
+        int[] matches = selector.findMatches(stored, MAX_LOOKUP_ROWS);
+        if (matches != null
+            && Arrays.stream(matches).map(stored::getLength).sum() <= MAX_LOOKUP_BYTES) {
+          return RowSelector.copyMatches(stored, matches, remainingQuery.limit());
+        }
+        isSelectionCached = true;
+      }
+      RowSet page = awaitRows(isLargeRowSelected ? RowQuery.ALL : remainingQuery);
       isLargeRowSelected = page.isLargeRow() && query.orderColumn() == null;
       return page;
+    }
+
+    private RowSet awaitRows(RowQuery pageQuery) {
+      return cache.awaitRows(
+          new WindowCache.Key(view.id(), window, scannedCount, pageQuery),
+          System.nanoTime() - recentUntilNanos < 0);
     }
   }
 }

@@ -67,6 +67,8 @@ public final class ResultChecker {
    */
   private final Map<ViewLog, WindowTotals> openWindows = new ConcurrentHashMap<>();
 
+  private final List<KeyedLog> keyedLogs = new ArrayList<>();
+
   /** Once a wait has timed out the run has failed, and later windows are not awaited. */
   private boolean hasTimedOut;
 
@@ -94,6 +96,11 @@ public final class ResultChecker {
             .collect(toMap(view -> view, OverlappingWindowOracle::create));
     receipts = new ReceiptLog(allViews, target.nameSuffix(), violations);
     deadLetters = new DeadLetterLog(target.getTableName(), violations);
+  }
+
+  /** Also compares the windows of {@code log}, whose view must be one of the workload's. */
+  public void addKeyedLog(KeyedLog log) {
+    keyedLogs.add(log);
   }
 
   /** Returns one log per topic that must be read. */
@@ -167,6 +174,7 @@ public final class ResultChecker {
             deliveries);
     for (ExpectedWindow expected : expectedWindows) {
       expected.log().compareWindow(expected.stepStart(), expected.rows());
+      compareKeyedLogs(expected);
       if (!isPeer) {
         receipts.compareWindow(expected.log().getView(), expected.stepStart(), expected.receipt());
       }
@@ -227,6 +235,16 @@ public final class ResultChecker {
     long badCount = counts.stream().mapToLong(EventCounts::badCount).sum();
     Receipt receipt = new Receipt(processedCount + badCount, processedCount, badCount, rows.size());
     return new ExpectedWindow(log, windowEnd - windows.stepMillis(), rows, receipt);
+  }
+
+  private void compareKeyedLogs(ExpectedWindow expected) throws InterruptedException {
+    for (KeyedLog log : keyedLogs) {
+      if (log.getView().equals(expected.log().getView())) {
+        LongSupplier receiptCount = () -> log.countReceipts(expected.stepStart());
+        waitUntil(() -> receiptCount.getAsLong() >= log.getSubscriberCount(), receiptCount);
+        log.compareWindow(expected.stepStart(), expected.rows());
+      }
+    }
   }
 
   private void awaitRows(ViewLog log, long stepStart, long expectedCount)

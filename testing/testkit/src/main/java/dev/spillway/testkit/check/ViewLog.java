@@ -41,10 +41,16 @@ final class ViewLog extends TopicLog {
     return (partition, receivedMicros) -> storeRow(parsed, partition, receivedMicros);
   }
 
+  /** Adds a row that was received without a partition. */
+  synchronized void addRow(WindowedRow parsed, long receivedMicros) {
+    windows
+        .computeIfAbsent(parsed.stepStart(), _ -> new WindowRows())
+        .addRow(parsed.row(), receivedMicros);
+  }
+
   private long storeRow(WindowedRow parsed, int partition, long receivedMicros) {
-    Row row = parsed.row();
-    windows.computeIfAbsent(parsed.stepStart(), _ -> new WindowRows()).addRow(row, receivedMicros);
-    checkPartition(row, partition);
+    addRow(parsed, receivedMicros);
+    checkPartition(parsed.row(), partition);
     return parsed.stepStart();
   }
 

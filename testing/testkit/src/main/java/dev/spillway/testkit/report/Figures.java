@@ -169,7 +169,7 @@ public final class Figures {
         .sum();
   }
 
-  private static Percentiles computePercentiles(Histogram micros) {
+  static Percentiles computePercentiles(Histogram micros) {
     return new Percentiles(
         micros.getValueAtPercentile(50) / 1e3,
         micros.getValueAtPercentile(99) / 1e3,

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster null if no HTTP address answered
  * @param breakdown null if the run has no figures
  * @param burst null if no burst holds its rate for at least 2 s
+ * @param keyed null if the run has no keyed subscribers
  */
 public record LoadReport(
     int formatVersion,
@@ -43,7 +44,8 @@ public record LoadReport(
     List<LateWindow> lateWindows,
     List<SecondFigures> seconds,
     List<WindowFigures> windows,
-    List<NodeTimeline> timelines) {
+    List<NodeTimeline> timelines,
+    @Nullable KeyedFigures keyed) {
 
   public static final int FORMAT_VERSION = 1;
 

@@ -38,6 +38,9 @@ final class ReportFormatter {
       formatter.lines.addAll(BreakdownFormatter.formatLines(report.breakdown()));
     }
     formatter.addBurst();
+    if (report.keyed() != null && report.check().exact()) {
+      formatter.lines.addAll(report.keyed().formatLines());
+    }
     formatter.addCosts();
     formatter.lines.addAll(report.check().violationExamples());
     formatter.addSummary();

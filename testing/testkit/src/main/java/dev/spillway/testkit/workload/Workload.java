@@ -43,6 +43,11 @@ public enum Workload {
     };
   }
 
+  /** Returns the view that keyed subscribers follow. */
+  public View getKeyedView() {
+    return getViews().contains(View.SELLER_TOTALS) ? View.SELLER_TOTALS : getViews().getFirst();
+  }
+
   private List<View> listViewsWith(View... furtherViews) {
     return Stream.concat(getViews().stream(), Stream.of(furtherViews)).toList();
   }

@@ -175,6 +175,7 @@ class LoadReportTest {
         List.of(),
         Figures.computeSeconds(delays, Map.of(), samples),
         windows,
-        DelayBreakdownTest.TIMELINES);
+        DelayBreakdownTest.TIMELINES,
+        null);
   }
 }
