@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.state.Member;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
@@ -50,6 +51,9 @@ final class ChunkCopier {
   private final Set<Long> unreportedChunkIds = new TreeSet<>();
   private final Set<Long> unstorableChunkIds = new TreeSet<>();
 
+  /** The unavailable chunks that would block this node's drain, although it has no copy. */
+  private final Set<Long> abandonedChunkIds = new TreeSet<>();
+
   ChunkCopier(
       int localId,
       LogEnvironment environment,
@@ -88,6 +92,10 @@ final class ChunkCopier {
     if (!unstorableChunkIds.isEmpty()) {
       submitter.accept(new Command.RemoveReplicas(localId, List.copyOf(unstorableChunkIds)));
       unstorableChunkIds.clear();
+    }
+    if (!abandonedChunkIds.isEmpty()) {
+      submitter.accept(new Command.AbandonReplicas(localId, List.copyOf(abandonedChunkIds)));
+      abandonedChunkIds.clear();
     }
   }
 
@@ -136,6 +144,8 @@ final class ChunkCopier {
                   boolean exists = state.get().getChunks().contains(chunkId);
                   if (chunk.isEmpty() && exists && !isUnavailable(descriptor)) {
                     unreportedChunkIds.add(chunkId);
+                  } else if (chunk.isEmpty() && exists && blocksDrainWithoutCopy(descriptor)) {
+                    abandonedChunkIds.add(chunkId);
                   }
                   endAttempt(chunkId);
                 },
@@ -147,6 +157,13 @@ final class ChunkCopier {
     listener.onAttemptEnded(chunkId);
     copies.finish(chunkId);
     searches.finish(chunkId);
+  }
+
+  /** A copy that cannot be read now may be the last one, so the drain must wait for it. */
+  private boolean blocksDrainWithoutCopy(ChunkDescriptor chunk) {
+    return state.get().getMembership().findByNodeId(localId).filter(Member::isDraining).isPresent()
+        && chunk.replicas().contains(localId)
+        && !store.mayContain(chunk.chunkId(), chunk.checksum());
   }
 
   private boolean isUnavailable(ChunkDescriptor chunk) {

@@ -286,6 +286,23 @@ public final class ChunkTable {
     }
   }
 
+  /**
+   * Unlists a draining node that has no copy of an unavailable chunk. The
+   * only replica is replaced by a permanent member, which goes on searching for the chunk.
+   */
+  void abandonReplica(long chunkId, int nodeId, Membership membership) {
+    Entry entry = entries.get(chunkId);
+    List<Member> successors = membership.getPermanentMembers();
+    if (entry == null || !isUnavailable(chunkId) || successors.isEmpty()) {
+      return;
+    }
+    if (entry.descriptor().replicas().equals(List.of(nodeId))) {
+      setReplicas(entry, List.of(successors.getFirst().nodeId()));
+    } else {
+      removeReplica(chunkId, nodeId);
+    }
+  }
+
   void removeReplica(long chunkId, int nodeId) {
     Entry entry = entries.get(chunkId);
     if (entry != null && entry.descriptor().replicas().size() > 1) {

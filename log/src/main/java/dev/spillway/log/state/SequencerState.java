@@ -378,6 +378,10 @@ public final class SequencerState {
         chunkIds.forEach(chunkId -> chunks.removeReplica(chunkId, nodeId));
         yield true;
       }
+      case Command.AbandonReplicas(int nodeId, List<Long> chunkIds) -> {
+        chunkIds.forEach(chunkId -> chunks.abandonReplica(chunkId, nodeId, getMembership()));
+        yield true;
+      }
       case Command.AddReplica(long chunkId, int nodeId) ->
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command, listener);

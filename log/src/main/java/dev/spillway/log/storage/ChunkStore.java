@@ -115,6 +115,11 @@ public final class ChunkStore {
     return getLog(chunkId).contains(new ChunkKey(chunkId, checksum));
   }
 
+  /** Returns false only if no file has the chunk, not even one that is damaged or unreadable. */
+  public boolean mayContain(long chunkId, int checksum) {
+    return getLog(chunkId).mayContain(new ChunkKey(chunkId, checksum));
+  }
+
   /**
    * Returns whether repair may write {@code byteCount}. It may use a quarter of the reserve. Half
    * is for the results of accepted input, and the rest for Raft.

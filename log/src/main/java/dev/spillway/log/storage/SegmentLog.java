@@ -79,6 +79,10 @@ final class SegmentLog {
   private LongConsumer damageListener = _ -> {};
   private long nextSegmentNumber;
   private long queuedBytes;
+
+  /** The segments whose latest scan failed, including those that are being scanned again. */
+  private int unindexedSegmentCount;
+
   private boolean isWriting;
   private @Nullable Cancellable lingerTimer;
   private OptionalLong lastFailureMillis = OptionalLong.empty();
@@ -161,6 +165,7 @@ final class SegmentLog {
     segment.isScanIncomplete = scan.findFailure().isPresent();
     if (segment.isScanIncomplete) {
       segment.hasFailed = true;
+      unindexedSegmentCount++;
       rescans.add(new Rescan(segment, rescanNanos, environment.clock().getMonotonicNanos()));
     } else if (segment.liveBytes == 0) {
       deleteSegment(segment);
@@ -178,6 +183,7 @@ final class SegmentLog {
         runOnReader(
             () -> RecordScan.scanSegment(rescan.segment(), segmentBytes, Integer.MAX_VALUE),
             scan -> {
+              unindexedSegmentCount--;
               var _ = indexSegment(rescan.segment(), scan, nextDelayNanos);
             });
       }
@@ -192,6 +198,11 @@ final class SegmentLog {
       }
     }
     return false;
+  }
+
+  /** As {@link #contains}, but also counts an unusable copy, and any file that is not indexed. */
+  boolean mayContain(ChunkKey key) {
+    return !getCopies(key).isEmpty() || unindexedSegmentCount > 0;
   }
 
   private List<Location> getCopies(ChunkKey key) {

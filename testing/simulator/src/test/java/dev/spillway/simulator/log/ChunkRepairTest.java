@@ -10,6 +10,10 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.ProducerKey;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.simulator.environment.SimulatedDisk;
+import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.transport.Disk;
+import java.io.IOException;
+import java.util.SplittableRandom;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -160,6 +164,54 @@ class ChunkRepairTest {
   }
 
   @Test
+  void nodesWithoutACopyOfALostChunkCanBeDrained() throws IOException {
+    LogCluster cluster = createClusterWithDeletedChunks(20);
+    ReplicatedLog log = cluster.logs.get(3);
+
+    for (int nodeId : List.of(0, 1, 2)) {
+      assertThat(cluster.await(log.submit(new Command.Drain(nodeId)))).isTrue();
+      cluster.waitUntil(() -> log.getState().getNodes().isDrained(nodeId));
+    }
+
+    assertThat(log.getState().getChunks().stream())
+        .hasSize(20)
+        .allSatisfy(chunk -> assertThat(chunk.replicas()).containsExactly(3));
+    assertThat(log.findUnavailableData().orElseThrow().chunkCount()).isEqualTo(20);
+  }
+
+  @Test
+  void drainKeepsAChunkWhoseReadErrorPasses() {
+    LogCluster cluster = createClusterWithUnreadableChunks(20);
+    ReplicatedLog log = cluster.logs.get(3);
+    assertThat(cluster.await(log.submit(new Command.Drain(0)))).isTrue();
+    cluster.runForMillis(60_000);
+    assertThat(log.getState().getNodes().isDrained(0)).isFalse();
+
+    cluster.disks.get(0).setUnreadablePaths(_ -> false);
+    cluster.runForMillis(60_000);
+
+    cluster.waitUntil(() -> log.getState().getNodes().isDrained(0));
+    assertThat(log.getState().getChunks().stream().filter(chunk -> log.storesChunk(chunk.chunkId())))
+        .isNotEmpty();
+  }
+
+  @Test
+  void drainOfAFailedNodeWaitsForItsLastCopy() throws IOException {
+    LogCluster cluster = createClusterWithDeletedChunks(20);
+    ReplicatedLog log = cluster.logs.get(3);
+    cluster.kill(0);
+    cluster.runForMillis(2_000);
+
+    assertThat(cluster.await(log.submit(new Command.Drain(0)))).isTrue();
+    cluster.runForMillis(60_000);
+
+    assertThat(log.getState().getNodes().isDrained(0)).isFalse();
+    cluster.disks.remove(0);
+    cluster.start(0);
+    cluster.waitUntil(() -> log.getState().getNodes().isDrained(0));
+  }
+
+  @Test
   void lostChunksDoNotStarveTheRepairOfOthers() {
     LogCluster cluster = createClusterWithUnreadableChunks(200);
     ReplicatedLog log = cluster.getAnyLog();
@@ -185,6 +237,22 @@ class ChunkRepairTest {
           disk.setUnreadablePaths(path -> path.startsWith("chunks/") && paths.contains(path));
           cluster.start(nodeId);
         });
+    cluster.waitUntil(() -> cluster.logs.values().stream().allMatch(ReplicatedLog::isServing));
+    return cluster;
+  }
+
+  private static LogCluster createClusterWithDeletedChunks(int chunkCount) throws IOException {
+    LogCluster cluster = new LogCluster(4, 1);
+    cluster.append(chunkCount);
+    cluster.cutAllPower();
+    for (int nodeId : cluster.disks.keySet()) {
+      Disk disk = cluster.disks.get(nodeId).mount(new SimulatedProcess("operator", cluster.time, new SplittableRandom(0)), "chunks");
+      for (String name : disk.listFiles()) {
+        disk.delete(name);
+      }
+      cluster.start(nodeId);
+    }
+    cluster.waitUntil(() -> hasUnavailableCount(cluster, chunkCount));
     cluster.waitUntil(() -> cluster.logs.values().stream().allMatch(ReplicatedLog::isServing));
     return cluster;
   }
