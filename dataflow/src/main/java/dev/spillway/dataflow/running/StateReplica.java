@@ -221,6 +221,9 @@ public final class StateReplica {
       startReading(step, segments);
       return;
     }
+    if (!isLoaded && table != null) {
+      context.metrics().loadedStateGroups.inc(table.getGroupCount());
+    }
     isLoaded = true;
     if (paneStartMillis >= step.startMillis() && !tryFinishStep(step, paneStartMillis)) {
       prepareStep(step);

@@ -87,7 +87,8 @@ final class ViewReplicas {
 
   private void assignReplicas(StatePlacement placement, KeyGroupOwners owners) {
     Set<VirtualGroupRange> assigned = new HashSet<>();
-    for (KeyGroups keyGroups : List.of(placement.keyGroups(), context.getState().getKeyGroups())) {
+    KeyGroups targetGroups = context.getState().getKeyGroups().forRunningState();
+    for (KeyGroups keyGroups : List.of(placement.keyGroups(), targetGroups)) {
       for (int group = 0; group < keyGroups.count(); group++) {
         boolean isHolder =
             keyGroups.equals(placement.keyGroups())

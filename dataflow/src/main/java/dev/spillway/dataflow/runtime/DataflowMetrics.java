@@ -18,6 +18,7 @@ public final class DataflowMetrics {
   public final Counter hedgedMerges;
   public final Counter spilledBytes;
   public final Counter reloadedStates;
+  public final Counter loadedStateGroups;
   public final Gauge stateBytes;
   public final Gauge stateGroups;
   public final WindowTimeline timeline = new WindowTimeline();
@@ -71,6 +72,11 @@ public final class DataflowMetrics {
             registry,
             "spillway_state_reloads_total",
             "Key groups of running state that this node discarded and loaded again");
+    loadedStateGroups =
+        createCounter(
+            registry,
+            "spillway_state_loaded_groups_total",
+            "Groups of running state that this node built from the log to become their owner or standby");
     stateBytes =
         createViewGauge(
             registry,

@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -80,10 +80,11 @@ class KeyGroupsTest {
         .toArray();
   }
 
-  @Test
-  void rangeOfKeyGroupHasExactlyItsVirtualGroups() {
+  @ParameterizedTest
+  @EnumSource(KeyGroups.Division.class)
+  void rangeOfKeyGroupHasExactlyItsVirtualGroups(KeyGroups.Division division) {
     for (int count = 3; count < 40; count++) {
-      KeyGroups keyGroups = new KeyGroups(3, count);
+      KeyGroups keyGroups = new KeyGroups(3, count, division);
       int totalLength = 0;
       for (int keyGroup = 0; keyGroup < count; keyGroup++) {
         VirtualGroupRange range = keyGroups.getRange(keyGroup);

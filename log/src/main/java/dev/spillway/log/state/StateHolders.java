@@ -36,7 +36,7 @@ public final class StateHolders {
 
   StateHolders(int viewId, KeyGroups keyGroups) {
     this.viewId = viewId;
-    placement = StatePlacement.withoutHolders(keyGroups);
+    placement = StatePlacement.withoutHolders(keyGroups.forRunningState());
   }
 
   /** Returns the placement of a pane or step that begins now. */
@@ -66,11 +66,12 @@ public final class StateHolders {
 
   /** Follows the reports and the membership. Returns whether the placement has changed. */
   @SuppressWarnings("ReferenceEquality") // each membership has its own instance
-  boolean update(KeyGroupOwners owners, Membership membership, KeyGroups targetGroups) {
+  boolean update(KeyGroupOwners owners, Membership membership, KeyGroups clusterGroups) {
     if (owners == appliedOwners) {
       return false;
     }
     appliedOwners = owners;
+    KeyGroups targetGroups = clusterGroups.forRunningState();
     rangesByIncarnation.keySet().removeIf(id -> membership.findByIncarnation(id).isEmpty());
     isLoading =
         !IntStream.range(0, targetGroups.count())

@@ -19,12 +19,12 @@ public record StatePlacement(KeyGroups keyGroups, List<List<Integer>> holdersByG
 
   static StatePlacement readFrom(WireReader reader) {
     return new StatePlacement(
-        new KeyGroups(reader.readVarInt(), reader.readVarInt()),
+        KeyGroups.readFrom(reader),
         reader.readList(input -> input.readList(WireReader::readVarInt)));
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(keyGroups.partitionCount()).writeVarInt(keyGroups.count());
+    keyGroups.writeTo(writer);
     writer.writeList(
         holdersByGroup,
         (holders, output) -> output.writeList(holders, (id, target) -> target.writeVarInt(id)));

@@ -75,14 +75,14 @@ public record StateSegment(
         reader.readBoolean(),
         reader.readVarLong(),
         reader.readVarLong(),
-        new KeyGroups(reader.readVarInt(), reader.readVarInt()),
+        KeyGroups.readFrom(reader),
         reader.readList(input -> input.readList(Chunk::readFrom)));
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarLong(startMillis).writeVarLong(endMillis).writeBoolean(isPacked);
     writer.writeVarLong(recordCount).writeVarLong(deadLetterCount);
-    writer.writeVarInt(keyGroups.partitionCount()).writeVarInt(keyGroups.count());
+    keyGroups.writeTo(writer);
     writer.writeList(chunksByGroup, (chunks, output) -> output.writeList(chunks, Chunk::writeTo));
   }
 }

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.transport.Address;
 import java.util.Collections;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.VirtualGroupRange;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -40,6 +45,45 @@ class KeyGroupOwnersTest {
                   .mapToObj(slot -> (isAdded ? after : before).get(slot)))
           .isSubsetOf(changed.nodeId());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 8})
+  void addingOrDrainingANodeLoadsOnlyAFewNodesShareOfRunningState(int partitionCount) {
+    Membership membership = createMembership(partitionCount);
+    KeyGroupOwners owners = KeyGroupOwners.EMPTY.rebalance(partitionCount, membership);
+    for (int nodeCount = partitionCount + 1; nodeCount <= 64; nodeCount++) {
+      membership = membership.withMember(createMember(nodeCount - 1));
+      KeyGroupOwners grown = owners.rebalance(partitionCount, membership);
+      // Both copies of the halved range, and the standby's copy of the previous node's range.
+      assertThat(computeLoadedShare(owners, grown, partitionCount)).isLessThanOrEqualTo(3.0 / (nodeCount - 1));
+      for (Member drained : membership.getMembers()) {
+        KeyGroupOwners shrunk = grown.rebalance(partitionCount, membership.withMember(drained.toDraining()));
+        // Also the drained node's range, which the owner of the last slot takes.
+        assertThat(computeLoadedShare(grown, shrunk, partitionCount)).isLessThanOrEqualTo(5.0 / (nodeCount - 1));
+      }
+      owners = grown;
+    }
+  }
+
+  /** Returns the share of both copies of a view's state that is new on its node {@code after}. */
+  private static double computeLoadedShare(KeyGroupOwners before, KeyGroupOwners after, int partitionCount) {
+    Set<Map.Entry<Integer, VirtualGroupRange>> replicas = listReplicas(after, partitionCount);
+    replicas.removeAll(listReplicas(before, partitionCount));
+    return replicas.stream().map(Map.Entry::getValue).mapToInt(range -> range.end() - range.first()).sum()
+        / (2.0 * partitionCount * KeyGroups.VIRTUAL_GROUPS_PER_PARTITION);
+  }
+
+  /** Returns pairs of a node id and a range that the node holds. */
+  private static Set<Map.Entry<Integer, VirtualGroupRange>> listReplicas(KeyGroupOwners owners, int partitionCount) {
+    KeyGroups keyGroups = new KeyGroups(partitionCount, owners.getSlotCount()).forRunningState();
+    Set<Map.Entry<Integer, VirtualGroupRange>> replicas = new HashSet<>();
+    for (int group = 0; group < keyGroups.count(); group++) {
+      for (Member holder : owners.listAssignedHolders(1, group)) {
+        replicas.add(Map.entry(holder.nodeId(), keyGroups.getRange(group)));
+      }
+    }
+    return replicas;
   }
 
   @Test
