@@ -1,5 +1,10 @@
 package dev.spillway.log.relay;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
+import java.nio.ByteBuffer;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
@@ -22,14 +27,16 @@ final class PathTable {
    * What a node tells each other node several times per {@link #OFFER_MILLIS}.
    *
    * @param hearsReceiver whether the receiver's beacons reach the sender
+   * @param encodedPaths from {@link #encodePaths}. They are as many as the nodes and rarely change,
+   *     so the sender encodes them once for all receivers, which decode only a change
    */
-  record Beacon(boolean hearsReceiver, List<List<Integer>> paths) {
+  record Beacon(boolean hearsReceiver, ByteBuffer encodedPaths) {
     static Beacon readFrom(WireReader reader) {
-      return new Beacon(reader.readBoolean(), reader.readList(PathTable::readPath));
+      return new Beacon(reader.readBoolean(), reader.readRaw(reader.remaining()));
     }
 
     void writeTo(WireWriter writer) {
-      writer.writeBoolean(hearsReceiver).writeList(paths, PathTable::writePath);
+      writer.writeBoolean(hearsReceiver).writeRaw(encodedPaths);
     }
   }
 
@@ -37,7 +44,11 @@ final class PathTable {
     long silenceMillis = OFFER_MILLIS;
     long unconfirmedMillis;
     boolean wasConfirmed;
-    List<List<Integer>> paths = List.of();
+
+    /** The shortest path that the peer offers to each node. */
+    Map<Integer, List<Integer>> pathsByNodeId = Map.of();
+
+    ByteBuffer encodedPaths = ByteBuffer.allocate(0);
 
     boolean isOffered() {
       return wasConfirmed && unconfirmedMillis < OFFER_MILLIS;
@@ -49,6 +60,10 @@ final class PathTable {
 
   PathTable(int ownId) {
     this.ownId = ownId;
+  }
+
+  static ByteBuffer encodePaths(List<List<Integer>> paths) {
+    return new WireWriter().writeList(paths, PathTable::writePath).toBuffer();
   }
 
   static List<Integer> readPath(WireReader reader) {
@@ -70,36 +85,53 @@ final class PathTable {
   void recordBeacon(int senderId, Beacon beacon) {
     Link link = getLink(senderId);
     link.silenceMillis = 0;
-    link.paths = beacon.paths().stream().filter(path -> !path.contains(ownId)).toList();
-    link.paths.forEach(path -> getLink(path.getLast()));
+    if (!beacon.encodedPaths().equals(link.encodedPaths)) {
+      List<List<Integer>> paths = new WireReader(beacon.encodedPaths().duplicate()).readList(PathTable::readPath);
+      link.pathsByNodeId =
+          paths.stream()
+              .filter(path -> !path.contains(ownId))
+              .collect(Collectors.toMap(List::getLast, path -> path, PathTable::selectShorter));
+      link.pathsByNodeId.keySet().forEach(this::getLink);
+      link.encodedPaths = encodePaths(paths);
+    }
     if (beacon.hearsReceiver()) {
       link.unconfirmedMillis = 0;
       link.wasConfirmed = true;
     }
   }
 
-  List<Integer> listHeardNodeIds() {
+  Set<Integer> listHeardNodeIds() {
     return linkByNodeId.keySet().stream()
         .filter(nodeId -> getLink(nodeId).silenceMillis < OFFER_MILLIS)
-        .toList();
+        .collect(Collectors.toSet());
   }
 
   /** Returns a shortest path to each node whose own link has timed out, by that node's id. */
   Map<Integer, List<Integer>> computeIndirectPaths() {
     Map<Integer, List<Integer>> paths = new TreeMap<>();
     linkByNodeId.forEach(
-        (relayId, link) -> {
-          for (List<Integer> rest : link.paths) {
-            if (link.isOffered()
-                && getLink(rest.getLast()).unconfirmedMillis >= LINK_TIMEOUT_MILLIS) {
-              List<Integer> path = new ArrayList<>(rest);
-              path.addFirst(relayId);
-              paths.merge(
-                  rest.getLast(), path, (best, other) -> other.size() < best.size() ? other : best);
-            }
+        (nodeId, link) -> {
+          if (link.unconfirmedMillis >= LINK_TIMEOUT_MILLIS) {
+            findIndirectPath(nodeId).ifPresent(path -> paths.put(nodeId, path));
           }
         });
     return paths;
+  }
+
+  private Optional<List<Integer>> findIndirectPath(int nodeId) {
+    List<List<Integer>> paths = new ArrayList<>();
+    linkByNodeId.forEach(
+        (relayId, link) -> {
+          List<Integer> rest = link.pathsByNodeId.get(nodeId);
+          if (rest != null && link.isOffered()) {
+            paths.add(Stream.concat(Stream.of(relayId), rest.stream()).toList());
+          }
+        });
+    return paths.stream().reduce(PathTable::selectShorter);
+  }
+
+  private static List<Integer> selectShorter(List<Integer> first, List<Integer> second) {
+    return second.size() < first.size() ? second : first;
   }
 
   List<List<Integer>> listDirectPaths() {

@@ -70,13 +70,14 @@ public final class RelayNetwork implements PeerNetwork {
     }
     List<List<Integer>> offeredPaths = new ArrayList<>(routes.listDirectPaths());
     offeredPaths.addAll(paths.values());
-    List<Integer> heardIds = routes.listHeardNodeIds();
+    ByteBuffer encodedPaths = PathTable.encodePaths(offeredPaths);
+    Set<Integer> heardIds = routes.listHeardNodeIds();
     Set<Integer> receiverIds = new TreeSet<>(heardIds);
     receiverIds.addAll(peerIds);
     receiverIds.remove(ownId);
     for (int receiverId : receiverIds) {
       WireWriter writer = new WireWriter().writeByte(BEACON).writeLong(clusterId.getAsLong());
-      new Beacon(heardIds.contains(receiverId), offeredPaths).writeTo(writer);
+      new Beacon(heardIds.contains(receiverId), encodedPaths).writeTo(writer);
       network.send(receiverId, PeerChannel.SEQUENCER, writer.toBuffer());
     }
   }

@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
@@ -20,6 +22,8 @@ public final class Membership {
   private final List<Member> ownerCandidates;
   private final List<Member> warmMembers;
   private final List<Member> permanentMembers;
+  private final Map<Integer, Member> membersByNodeId = new HashMap<>();
+  private final Map<Integer, Member> liveMembersByIncarnation = new HashMap<>();
   private final PlacementPolicy placement;
 
   public Membership(int epoch, List<Member> members) {
@@ -38,6 +42,8 @@ public final class Membership {
             .filter(candidates -> !candidates.isEmpty())
             .findFirst()
             .orElse(liveMembers);
+    this.members.forEach(member -> membersByNodeId.putIfAbsent(member.nodeId(), member));
+    liveMembers.forEach(member -> liveMembersByIncarnation.putIfAbsent(member.incarnation(), member));
     placement = new PlacementPolicy(this.members, getDurableCopyCount());
   }
 
@@ -103,22 +109,12 @@ public final class Membership {
   }
 
   public Optional<Member> findByNodeId(int nodeId) {
-    for (Member member : members) {
-      if (member.nodeId() == nodeId) {
-        return Optional.of(member);
-      }
-    }
-    return Optional.empty();
+    return Optional.ofNullable(membersByNodeId.get(nodeId));
   }
 
   /** Returns the member that runs {@code incarnation}, unless the incarnation is fenced. */
   public Optional<Member> findByIncarnation(int incarnation) {
-    for (Member member : liveMembers) {
-      if (member.incarnation() == incarnation) {
-        return Optional.of(member);
-      }
-    }
-    return Optional.empty();
+    return Optional.ofNullable(liveMembersByIncarnation.get(incarnation));
   }
 
   /**

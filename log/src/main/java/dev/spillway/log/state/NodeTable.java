@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Address;
@@ -22,7 +24,7 @@ public final class NodeTable {
   private static final int MAX_LOST_EPOCHS = 10 * MAX_LOST_INCARNATIONS;
 
   private Membership membership = Membership.EMPTY;
-  private final NavigableMap<Integer, Incarnation> liveIncarnations = new TreeMap<>();
+  private final Map<Integer, Incarnation> liveIncarnations = new HashMap<>();
 
   private int lastIncarnation;
 
@@ -31,6 +33,11 @@ public final class NodeTable {
 
   /** Odd while any node runs the burst plan. */
   private long planEpoch;
+
+  /** A cache of {@link #getReports}, for {@link #reportsMembership}. A report clears that. */
+  private List<NodeReport> reports = List.of();
+
+  private @Nullable Membership reportsMembership;
 
   public Membership getMembership() {
     return membership;
@@ -56,9 +63,14 @@ public final class NodeTable {
 
   /** Returns the latest report of each live node that is not silent. */
   public List<NodeReport> getReports() {
-    return membership.getResponsiveMembers().stream()
-        .map(member -> findLive(member.incarnation()).orElseThrow().getReport())
-        .toList();
+    if (!membership.equals(reportsMembership)) {
+      reportsMembership = membership;
+      reports =
+          membership.getResponsiveMembers().stream()
+              .map(member -> findLive(member.incarnation()).orElseThrow().getReport())
+              .toList();
+    }
+    return reports;
   }
 
   /** Returns the free space that a majority of the live nodes have at least. */
@@ -178,10 +190,18 @@ public final class NodeTable {
   }
 
   boolean report(Command.Report command) {
-    Optional<Incarnation> live = findLive(command.incarnation());
-    live.ifPresent(incarnation -> incarnation.setReport(command.report(), command.isDiskFull()));
-    updatePlanEpoch();
-    return live.isPresent();
+    Incarnation live = liveIncarnations.get(command.incarnation());
+    if (live == null) {
+      return false;
+    }
+    boolean wasReshaped = live.getReport().isReshaped();
+    live.setReport(command.report(), command.isDiskFull());
+    reportsMembership = null;
+    // Each node reports ten times a second, so most reports must not visit the other nodes.
+    if (command.report().isReshaped() != wasReshaped) {
+      updatePlanEpoch();
+    }
+    return true;
   }
 
   boolean drain(int nodeId) {
@@ -239,7 +259,7 @@ public final class NodeTable {
     writer.writeVarInt(lastIncarnation).writeVarLong(planEpoch);
 
     writer.writeVarInt(liveIncarnations.size());
-    liveIncarnations.forEach(
+    new TreeMap<>(liveIncarnations).forEach(
         (number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));
     writer.writeList(drainedNodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }

@@ -41,6 +41,9 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   private final WindowResults results = new WindowResults();
   private List<PendingStage> stages;
 
+  /** A cache, which the removal of a slice clears. */
+  private Origins origins = Origins.EMPTY;
+
   /** The end of its last slice of its own table. No snapshot holds it. */
   private long ownInputEndMillis;
 
@@ -192,7 +195,14 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   }
 
   public boolean hasAllRows() {
-    return results.getCommitted().headMap(getRowGroupCount()).size() == getRowGroupCount();
+    int rowGroupCount = getRowGroupCount();
+    return getResultCount() >= rowGroupCount
+        && getResultCount() - results.getCommitted().tailMap(rowGroupCount).size() == rowGroupCount;
+  }
+
+  /** Returns the number of result groups that have committed. */
+  public int getResultCount() {
+    return results.getCommitted().size();
   }
 
   /** Returns whether it has all the results that it needs, which are then final. */
@@ -222,11 +232,11 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     return stages.getLast();
   }
 
-  /** Returns the incarnations that have a unit in its slices, in the order of their first one. */
-  List<Integer> listOrigins() {
-    Set<Integer> incarnations = new LinkedHashSet<>();
-    slices.forEach(slice -> slice.getUnits().forEach(unit -> incarnations.add(unit.incarnation())));
-    return List.copyOf(incarnations);
+  Origins getOrigins() {
+    if (!origins.isCurrent(slices)) {
+      origins = new Origins(slices);
+    }
+    return origins;
   }
 
   /** Returns the chunks of results that it retains. */
@@ -249,6 +259,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   List<Slice> removeSlicesOfOtherTables(int tableId) {
     List<Slice> removed = slices.stream().filter(slice -> slice.tableId() != tableId).toList();
     slices.removeAll(removed);
+    origins = Origins.EMPTY;
     return removed;
   }
 
@@ -284,6 +295,7 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     List<Slice> removed = List.copyOf(slices);
     releasedRecordCount += removed.stream().mapToLong(Slice::getRecordCount).sum();
     slices.clear();
+    origins = Origins.EMPTY;
     return removed;
   }
 
@@ -298,17 +310,17 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
    * hold exactly those. Otherwise all results are discarded.
    */
   List<Command.CommitResult> checkResults() {
-    if (!hasAllRows()) {
+    int rowGroupCount = getRowGroupCount();
+    boolean hasAllGroups = getResultCount() == getResultGroupCount();
+    if (rowGroupCount == 0 ? !hasAllGroups : !hasAllRows()) {
       return List.of();
     }
-    int rowGroupCount = getRowGroupCount();
-    boolean hasAllGroups = results.getCommitted().size() == getResultGroupCount();
     long[] rowDigests =
         streamDigests(results.getCommitted().headMap(rowGroupCount)).distinct().toArray();
     long deadLetterDigest = streamDigests(results.getCommitted().tailMap(rowGroupCount)).sum();
     List<Command.CommitResult> unneeded = new ArrayList<>();
     if (rowGroupCount == 0) {
-      isComplete = hasAllGroups;
+      isComplete = true;
     } else if (rowDigests.length == 1 && rowDigests[0] == 0) {
       isComplete = true;
       unneeded.addAll(results.removeCommitted(rowGroupCount));

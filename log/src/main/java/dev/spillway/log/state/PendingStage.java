@@ -66,7 +66,7 @@ public final class PendingStage {
   /** For {@link Stage.Spread#BY_ORIGIN}, it is final only when the interval has closed. */
   public int getGroupCount() {
     return isByOrigin()
-        ? Math.min(interval.getKeyGroups().count(), interval.listOrigins().size())
+        ? Math.min(interval.getKeyGroups().count(), interval.getOrigins().getCount())
         : getKeyGroups().count();
   }
 
@@ -75,7 +75,7 @@ public final class PendingStage {
    * the groups after it. It is final once the first slice of {@code incarnation} has closed.
    */
   public int getFirstGroup(int incarnation) {
-    return isByOrigin() ? getOriginGroup(interval.listOrigins(), incarnation) : 0;
+    return isByOrigin() ? getOriginGroup(interval.getOrigins(), incarnation) : 0;
   }
 
   /** Selects the units whose records {@code group} covers. */
@@ -83,19 +83,24 @@ public final class PendingStage {
     if (!isByOrigin()) {
       return _ -> true;
     }
-    List<Integer> origins = interval.listOrigins();
+    Origins origins = interval.getOrigins();
     return unit -> getOriginGroup(origins, unit.incarnation()) == group;
   }
 
   /** Returns the number of input records that the output of {@code group} must cover. */
   public long getRecordCount(int group) {
-    return isByOrigin()
-        ? interval.getSlices().stream()
-            .flatMap(slice -> slice.getUnits().stream())
-            .filter(getUnitFilter(group))
-            .mapToLong(CoverUnit::getRecordCount)
-            .sum()
-        : interval.getRecordCount();
+    if (!isByOrigin()) {
+      return interval.getRecordCount();
+    }
+    Origins origins = interval.getOrigins();
+    long recordCount = 0;
+    for (int origin = group; origin < origins.getCount(); origin += interval.getKeyGroups().count()) {
+      for (Slice slice : interval.getSlices()) {
+        recordCount +=
+            slice.findUnit(origins.getIncarnation(origin)).map(CoverUnit::getRecordCount).orElse(0L);
+      }
+    }
+    return recordCount;
   }
 
   /** Returns the number under which {@code group} of a {@link Stage.Committing} stage commits. */
@@ -127,7 +132,7 @@ public final class PendingStage {
     return getDefinition().getSpread() == Stage.Spread.BY_ORIGIN;
   }
 
-  private int getOriginGroup(List<Integer> origins, int incarnation) {
-    return origins.indexOf(incarnation) % interval.getKeyGroups().count();
+  private int getOriginGroup(Origins origins, int incarnation) {
+    return origins.getIndex(incarnation) % interval.getKeyGroups().count();
   }
 }

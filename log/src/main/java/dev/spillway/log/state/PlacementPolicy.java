@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -26,6 +27,9 @@ public final class PlacementPolicy {
   private final int durableCopyCount;
   private final Map<Integer, String> zoneByNodeId;
   private final List<Member> ring;
+
+  /** A cache of {@link #getStandby}. */
+  private final Map<Integer, Member> standbyByNodeId = new ConcurrentHashMap<>();
 
   PlacementPolicy(List<Member> members, int durableCopyCount) {
     this.durableCopyCount = durableCopyCount;
@@ -159,6 +163,11 @@ public final class PlacementPolicy {
     members.removeIf(member -> !member.isLive());
     members.sort(Comparator.comparingInt(member -> getStandbyRank(member, nodeId)));
     return members;
+  }
+
+  /** Returns the first of {@link #listStandbys}. Requires a live member. */
+  public Member getStandby(int nodeId) {
+    return standbyByNodeId.computeIfAbsent(nodeId, _ -> listStandbys(nodeId).getFirst());
   }
 
   /** Returns the sort key of {@link #listStandbys}. Members of equal rank are equally suitable. */

@@ -1,5 +1,7 @@
 package dev.spillway.log.consensus.identity;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.spillway.log.config.LogConfig;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,27 +26,30 @@ final class ClusterSelector {
         && contacts.stream().filter(Contact::isSeed).count() < otherSeedCount) {
       return Optional.empty();
     }
+    // This runs for each announcement, so no contact is compared with all others.
+    List<ClusterIdentity> identities = contacts.stream().map(Contact::getIdentity).distinct().toList();
     List<Contact> candidates =
         contacts.stream()
             .filter(contact -> contact.announcement().isJoinable() && contact.isConfiguredPeer())
-            .filter(contact -> contact.hasLeader() || !hasSuccessor(contact, contacts))
+            .filter(contact -> contact.hasLeader() || !hasSuccessor(contact, identities))
             .toList();
+    Map<ClusterIdentity, Long> seedCounts = new HashMap<>();
     return candidates.stream()
         .max(
-            Comparator.comparingLong((Contact contact) -> countSeeds(contact, candidates))
+            Comparator.comparingLong((Contact contact) -> seedCounts.computeIfAbsent(contact.getIdentity(), identity -> countSeeds(identity, candidates)))
                 .thenComparing(contact -> contact.announcement().isReceiverMember())
                 .thenComparing(Contact::hasLeader))
         .map(Contact::getIdentity);
   }
 
-  private static boolean hasSuccessor(Contact contact, Collection<Contact> contacts) {
-    return contacts.stream()
-        .anyMatch(other -> other.getIdentity().isSuccessorOf(contact.getIdentity()));
+  private static boolean hasSuccessor(Contact contact, List<ClusterIdentity> identities) {
+    return identities.stream()
+        .anyMatch(other -> other.isSuccessorOf(contact.getIdentity()));
   }
 
-  private static long countSeeds(Contact contact, List<Contact> candidates) {
+  private static long countSeeds(ClusterIdentity identity, List<Contact> candidates) {
     return candidates.stream()
-        .filter(other -> other.isSeed() && other.belongsTo(contact.getIdentity()))
+        .filter(other -> other.isSeed() && other.belongsTo(identity))
         .count();
   }
 }
