@@ -29,6 +29,9 @@ public record DataflowConfig(
     long maxStateBytes) {
   private static final long DEFAULT_MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 5;
 
+  private static final int MAX_EAGER_MERGE_COUNT = 4096;
+  private static final long MERGE_OVERHEAD_BYTES = 1024;
+
   public static final DataflowConfig DEFAULT =
       new DataflowConfig(
           30_000,
@@ -144,6 +147,14 @@ public record DataflowConfig(
   /** Returns the limit of the partials and contributions that wait for a compute thread. */
   long getMaxQueuedBytes() {
     return flowControlBytes / 2;
+  }
+
+  /**
+   * Returns for how many merges a node works ahead of their turn. It bounds the main loop's work in
+   * a backlog, and the memory of merges that have almost no rows.
+   */
+  int getMaxEagerMergeCount() {
+    return (int) Math.min(MAX_EAGER_MERGE_COUNT, flowControlBytes / MERGE_OVERHEAD_BYTES);
   }
 
   private static void checkAtLeast(String name, long value, long minimum) {

@@ -57,12 +57,12 @@ final class Pipeline implements Exchange.Receiver {
         new Exchange(
             (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
             config.maxMessageBytes());
-    outbox = new Outbox(context, exchange);
+    outbox = new Outbox(context, exchange, config.getMaxEagerMergeCount());
     blockServer = new BlockServer(context, exchange, outbox);
     units =
         new UnitCoordinator(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
     states = new StateRegistry(context);
-    merges = new MergeCoordinator(context, outbox, exchange, states, config.resultChunkBytes());
+    merges = new MergeCoordinator(context, outbox, exchange, states, config.resultChunkBytes(), config.getMaxEagerMergeCount());
     compactor = new Compactor(context, config.resultChunkBytes());
   }
 
@@ -108,7 +108,7 @@ final class Pipeline implements Exchange.Receiver {
     outbox.removeCommitted();
     states.runMaintenance();
     compactor.runMaintenance();
-    merges.resumeResults();
+    merges.runMaintenance();
     merges.limitMemory(flowControlBytes);
   }
 

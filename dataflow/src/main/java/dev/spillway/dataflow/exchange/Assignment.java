@@ -44,7 +44,7 @@ public record Assignment(SequencerState state) {
 
   /** Returns the node that keeps the backups of {@code nodeId}, and repeats its late merges. */
   public Member getStandby(int nodeId) {
-    return getPlacement().listStandbys(nodeId).getFirst();
+    return getPlacement().getStandby(nodeId);
   }
 
   /** Returns the node that repeats a late merge of running state, if another has or loads it. */

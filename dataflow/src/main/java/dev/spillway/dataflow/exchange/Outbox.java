@@ -32,11 +32,19 @@ public final class Outbox {
 
   private static final long ENTRY_OVERHEAD_BYTES = 320;
 
+  /**
+   * A change of the membership pushes for at most this many targets, the oldest. The owners of the
+   * others ask when their turn comes. Pushing a whole backlog would block the main loop until the
+   * node counts as silent, which is a further change.
+   */
+  private final int maxMovedTargetCount;
+
   private final NodeContext context;
   private final Exchange exchange;
-  private final Map<MergeTarget, TargetEntries> entriesByTarget = new LinkedHashMap<>();
+  private final TargetMap<TargetEntries> entriesByTarget = new TargetMap<>(target -> target.account.close());
 
   private static final class TargetEntries {
+    final MergeTarget id;
     final PendingStage stage;
     final Map<Source, Entry> entries = new LinkedHashMap<>();
 
@@ -47,7 +55,8 @@ public final class Outbox {
     Member owner;
     long byteCount;
 
-    TargetEntries(PendingStage stage, Member owner, MemoryPool pool) {
+    TargetEntries(MergeTarget id, PendingStage stage, Member owner, MemoryPool pool) {
+      this.id = id;
       this.stage = stage;
       this.owner = owner;
       account = pool.openAccount(stage.getInterval().getWindow().tableId());
@@ -84,7 +93,8 @@ public final class Outbox {
     }
   }
 
-  public Outbox(NodeContext context, Exchange exchange) {
+  public Outbox(NodeContext context, Exchange exchange, int maxMovedTargetCount) {
+    this.maxMovedTargetCount = maxMovedTargetCount;
     this.context = context;
     this.exchange = exchange;
   }
@@ -139,7 +149,7 @@ public final class Outbox {
   }
 
   public boolean contains(ContributionId id) {
-    TargetEntries target = entriesByTarget.get(id.target());
+    TargetEntries target = entriesByTarget.find(id.target());
     return target != null && target.entries.containsKey(id.source());
   }
 
@@ -175,10 +185,10 @@ public final class Outbox {
   public void pushToNewOwners() {
     removeCommitted();
     Delivery delivery = new Delivery();
-    entriesByTarget.forEach(
-        (mergeTarget, target) -> {
+    entriesByTarget.getAll().stream().limit(maxMovedTargetCount).forEach(
+        target -> {
           Member previous = target.owner;
-          target.owner = getAssignment().getOwner(target.stage, mergeTarget.group());
+          target.owner = getAssignment().getOwner(target.stage, target.id.group());
           if (target.owner.incarnation() != previous.incarnation()) {
             target.entries.replaceAll((_, entry) -> createFailoverEntry(entry, previous));
             target.entries.values().forEach(entry -> delivery.add(target.owner.nodeId(), entry));
@@ -189,18 +199,17 @@ public final class Outbox {
 
   public void removeCommitted() {
     Assignment assignment = getAssignment();
-    for (var iterator = entriesByTarget.entrySet().iterator(); iterator.hasNext(); ) {
-      var entry = iterator.next();
-      if (!assignment.isPending(entry.getKey())) {
-        entry.getValue().account.close();
-        iterator.remove();
-      }
-    }
+    entriesByTarget.removeFromChangedIntervals(
+        context.getState().getWindows(),
+        target -> {
+          PendingStage stage = assignment.findPendingStage(target.id);
+          return stage == null || !stage.getInterval().equals(target.stage.getInterval());
+        });
   }
 
   /** Removes the contributions that have rows in the file {@code fileId}. */
   void removeSpilledContributions(int fileId) {
-    for (TargetEntries target : entriesByTarget.values()) {
+    for (TargetEntries target : entriesByTarget.getAll()) {
       target
           .entries
           .values()
@@ -227,13 +236,16 @@ public final class Outbox {
   private @Nullable TargetEntries findOrCreateEntries(MergeTarget target) {
     Assignment assignment = getAssignment();
     PendingStage stage = assignment.findPendingStage(target);
-    return stage == null
-        ? null
-        : entriesByTarget.computeIfAbsent(
-            target,
-            _ ->
-                new TargetEntries(
-                    stage, assignment.getOwner(stage, target.group()), context.memory().pool()));
+    if (stage == null) {
+      return null;
+    }
+    TargetEntries entries = entriesByTarget.find(target);
+    if (entries == null) {
+      Member owner = assignment.getOwner(stage, target.group());
+      entries = new TargetEntries(target, stage, owner, context.memory().pool());
+      entriesByTarget.add(target, stage.getInterval(), entries);
+    }
+    return entries;
   }
 
   private Assignment getAssignment() {

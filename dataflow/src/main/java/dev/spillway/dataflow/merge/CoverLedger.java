@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 final class CoverLedger {
   private final Map<Source, Gap> gaps = new LinkedHashMap<>();
 
+  /** The rows of all {@link Gap#stagedShards}. */
+  private long stagedBytes;
+
   /** A whole unit, or the output of an earlier merge, that the merge lacks. */
   static final class Gap {
     final Source source;
@@ -70,12 +73,13 @@ final class CoverLedger {
   List<Contribution> accept(Contribution contribution, boolean canWholeUnitArrive) {
     Source source = contribution.id().source();
     if (!(source instanceof Source.UnitPart part) || part.isWhole()) {
-      gaps.remove(source);
+      stagedBytes -= Contribution.sumRowBytes(Objects.requireNonNull(gaps.remove(source)).stagedShards);
       return List.of(contribution);
     }
     Gap gap = Objects.requireNonNull(gaps.get(getWholeSource(source)));
     gap.missingShards.clear(part.shard());
     gap.stagedShards.add(contribution);
+    stagedBytes += contribution.rows().remaining();
     if (gap.missingShards.isEmpty()) {
       gaps.remove(gap.source);
     } else if (canWholeUnitArrive) {
@@ -84,13 +88,12 @@ final class CoverLedger {
     gap.hasMergedShard = true;
     List<Contribution> shards = List.copyOf(gap.stagedShards);
     gap.stagedShards.clear();
+    stagedBytes -= Contribution.sumRowBytes(shards);
     return shards;
   }
 
   long getStagedBytes() {
-    return gaps.values().stream()
-        .mapToLong(gap -> Contribution.sumRowBytes(gap.stagedShards))
-        .sum();
+    return stagedBytes;
   }
 
   private static Source getWholeSource(Source source) {

@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.exchange.TargetMap;
+import java.util.HashSet;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
@@ -57,12 +59,26 @@ public final class MergeCoordinator {
   private final MergeHistory history = new MergeHistory();
   private final OwnerMonitor owners;
   private final LateWindowLog lateWindows;
-  private final Map<MergeTarget, GroupMerge> merges = new LinkedHashMap<>();
+  private final TargetMap<GroupMerge> merges = new TargetMap<>(GroupMerge::close);
+
+  /**
+   * With this many merges, a further interval gets its own only within {@link
+   * #REQUEST_HORIZON_MILLIS}. Its contributions wait at their senders until then, so the main loop's
+   * work does not grow with a backlog.
+   */
+  private final int maxEagerMergeCount;
 
   /** The windows and panes that lack results, and the state for which their merges were opened. */
   private Map<PendingInterval, Progress> progressByInterval = Map.of();
 
+  /** Those of {@link #progressByInterval} whose sources are requested now. */
+  private Set<PendingInterval> currentIntervals = Set.of();
+
+  /** The other intervals that lack results, which {@link #maxEagerMergeCount} keeps unopened. */
+  private Set<PendingInterval> deferredIntervals = Set.of();
+
   private int mergeCount;
+  private int laterPollCount;
   private boolean isPollScheduled;
   private boolean isOverMemoryLimit;
 
@@ -78,7 +94,9 @@ public final class MergeCoordinator {
       Outbox outbox,
       Exchange exchange,
       StateRegistry states,
-      int resultChunkBytes) {
+      int resultChunkBytes,
+ int maxEagerMergeCount) {
+    this.maxEagerMergeCount = maxEagerMergeCount;
     this.context = context;
     this.exchange = exchange;
     dependencies =
@@ -96,7 +114,7 @@ public final class MergeCoordinator {
   /** Merges {@code contribution}, or drops it if this node has no such merge. */
   public void add(int senderId, Contribution contribution) {
     history.recordMessage(senderId);
-    GroupMerge merge = merges.get(contribution.id().target());
+    GroupMerge merge = merges.find(contribution.id().target());
     if (merge != null) {
       merge.add(senderId, contribution);
     }
@@ -104,7 +122,7 @@ public final class MergeCoordinator {
 
   public void addBlock(int senderId, BlockId id, ByteBuffer rows) {
     history.recordMessage(senderId);
-    GroupMerge merge = merges.get(id.target());
+    GroupMerge merge = merges.find(id.target());
     if (merge != null) {
       merge.addBlock(id, rows);
     }
@@ -128,7 +146,7 @@ public final class MergeCoordinator {
   /** Starts to merge {@code target} in place of its owner. Returns whether that is under way. */
   public boolean hedge(MergeTarget target) {
     PendingStage stage = getAssignment().findPendingStage(target);
-    if (stage != null && !merges.containsKey(target)) {
+    if (stage != null && merges.find(target) == null) {
       context.metrics().hedgedMerges.inc();
       openMerge(target, stage, true).applyState(false);
       schedulePoll();
@@ -142,7 +160,17 @@ public final class MergeCoordinator {
     long timeMillis = context.getState().getTimeMillis();
     Map<PendingInterval, Progress> previous = progressByInterval;
     progressByInterval = new LinkedHashMap<>();
-    for (PendingInterval interval : context.getState().getWaitingViews().listActiveIntervals()) {
+    Set<PendingInterval> previousDeferred = deferredIntervals;
+    deferredIntervals = new HashSet<>();
+    List<PendingInterval> intervals = context.getState().getWaitingViews().listActiveIntervals();
+    currentIntervals = selectCurrentIntervals(intervals);
+    for (PendingInterval interval : intervals) {
+      if (!previous.containsKey(interval)
+          && !currentIntervals.contains(interval)
+          && (previousDeferred.contains(interval) || merges.getAll().size() >= maxEagerMergeCount)) {
+        deferredIntervals.add(interval);
+        continue;
+      }
       Progress progress =
           new Progress(
               interval.getStages(),
@@ -152,13 +180,30 @@ public final class MergeCoordinator {
               interval.isClosed(timeMillis));
       progressByInterval.put(interval, progress);
       if (isNewMembership || !progress.equals(previous.get(interval))) {
-        openOwnMerges(interval, !isNewMembership);
+        openOwnMerges(interval, !isNewMembership && !previousDeferred.contains(interval));
       }
     }
     if (isNewMembership) {
       owners.reset();
-      merges.values().forEach(merge -> merge.getRequests().reset());
+      merges.getAll().forEach(merge -> merge.getRequests().reset());
     }
+  }
+
+  /** Returns the {@code intervals} within {@link #REQUEST_HORIZON_MILLIS} of their output's oldest. */
+  private static Set<PendingInterval> selectCurrentIntervals(List<PendingInterval> intervals) {
+    Set<PendingInterval> selected = new LinkedHashSet<>();
+    Map<OutputId, Long> oldestEndByOutputId = new HashMap<>();
+    // Steps can wait for their state to be loaded, and their panes must not wait with them.
+    Map<OutputId, Long> oldestStepEndByOutputId = new HashMap<>();
+    for (PendingInterval interval : intervals) {
+      long oldestEndMillis =
+          (interval instanceof StepWindow ? oldestStepEndByOutputId : oldestEndByOutputId)
+              .merge(interval.outputId(), interval.endMillis(), Math::min);
+      if (interval.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
+        selected.add(interval);
+      }
+    }
+    return selected;
   }
 
   /**
@@ -170,20 +215,19 @@ public final class MergeCoordinator {
     history.removeOutputs(this::isDropped);
     context.threads().expensive().removeThreads(this::isDropped);
     Map<Integer, Long> bytesByTableId = new HashMap<>();
-    merges
-        .values()
+    merges.getAll()
         .forEach(
             merge -> bytesByTableId.merge(merge.getTableId(), merge.getPinnedBytes(), Long::sum));
     long totalBytes = bytesByTableId.values().stream().mapToLong(Long::longValue).sum();
     isOverMemoryLimit = totalBytes > maxBytes;
     if (!isOverMemoryLimit) {
-      merges.values().forEach(GroupMerge::resume);
+      merges.getAll().forEach(GroupMerge::resume);
     } else {
       long shareBytes = maxBytes / bytesByTableId.size();
       Map<Integer, Long> freeBytesByTableId = new HashMap<>(bytesByTableId);
       freeBytesByTableId.replaceAll(
           (_, ownBytes) -> Math.max(shareBytes, maxBytes - (totalBytes - ownBytes)));
-      for (GroupMerge merge : merges.values().stream().sorted(COMPLETION_ORDER).toList()) {
+      for (GroupMerge merge : merges.getAll().stream().sorted(COMPLETION_ORDER).toList()) {
         if (freeBytesByTableId.getOrDefault(merge.getTableId(), 0L) >= 0) {
           merge.resume();
         } else {
@@ -192,7 +236,7 @@ public final class MergeCoordinator {
         freeBytesByTableId.merge(merge.getTableId(), -merge.getPinnedBytes(), Long::sum);
       }
     }
-    if (merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
+    if (merges.getAll().stream().anyMatch(GroupMerge::isWaiting)) {
       schedulePoll();
     }
   }
@@ -204,43 +248,45 @@ public final class MergeCoordinator {
 
   public void addMemoryUsage(MemoryUsage usage) {
     dependencies.resultSender().addUsage(usage);
-    merges.values().forEach(merge -> merge.addMemoryUsage(usage));
+    merges.getAll().forEach(merge -> merge.addMemoryUsage(usage));
   }
 
-  /** Continues the results that have waited for disk space. */
-  public void resumeResults() {
+  /**
+   * Continues the results that have waited for disk space, and drops the merges whose output is
+   * lost, so that a request repeats them.
+   */
+  public void runMaintenance() {
+    merges.removeIf(GroupMerge::hasLostOutput);
     dependencies.resultSender().updateQuota(this::isDropped);
   }
 
   /** Drops the merges whose result has committed, and the unfinished ones that have moved away. */
   private void removeMerges(boolean isNewMembership) {
-    Assignment assignment = getAssignment();
-    for (var iterator = merges.values().iterator(); iterator.hasNext(); ) {
-      GroupMerge merge = iterator.next();
-      MergeTarget target = merge.getTarget();
-      boolean isPending = merge.getStage().equals(assignment.findPendingStage(target));
-      if (!isPending
-          || merge.hasLostOutput()
-          || (isNewMembership
-              && !merge.isFinished()
-              && !merge.isHedge()
-              && !isOwner(merge.getStage(), target))) {
-        iterator.remove();
-        merge.close();
-      }
-      if (!isPending
-          && merge.isFinished()
-          && merge.getStage().getDefinition() instanceof Stage.Committing
-          && merge.getInterval() instanceof PendingWindow) {
-        lateWindows.recordCommit(merge);
-      }
+    merges.removeFromChangedIntervals(context.getState().getWindows(), this::recordIfCommitted);
+    if (isNewMembership) {
+      merges.removeIf(
+          merge ->
+              !merge.isFinished() && !merge.isHedge() && !isOwner(merge.getStage(), merge.getTarget()));
     }
+  }
+
+  /** Returns whether the interval of {@code merge} needs it no longer, and if so logs its delay. */
+  private boolean recordIfCommitted(GroupMerge merge) {
+    if (merge.getStage().equals(getAssignment().findPendingStage(merge.getTarget()))) {
+      return false;
+    }
+    if (merge.isFinished()
+        && merge.getStage().getDefinition() instanceof Stage.Committing
+        && merge.getInterval() instanceof PendingWindow) {
+      lateWindows.recordCommit(merge);
+    }
+    return true;
   }
 
   private void openOwnMerges(PendingInterval interval, boolean isPushExpected) {
     for (PendingStage stage : interval.getStages()) {
       for (MergeTarget target : MergeTarget.listAll(stage)) {
-        GroupMerge merge = merges.get(target);
+        GroupMerge merge = merges.find(target);
         if (merge != null) {
           merge.applyState(true);
         } else if (isOwner(stage, target) && stage.isPending(target.group())) {
@@ -264,7 +310,7 @@ public final class MergeCoordinator {
                     .getThread()
                 : selectThread(target.outputId(), stage.getDefinition()),
             isHedge);
-    merges.put(target, merge);
+    merges.add(target, stage.getInterval(), merge);
     return merge;
   }
 
@@ -290,23 +336,8 @@ public final class MergeCoordinator {
     if (context.computeQueue().isClosed()) {
       return;
     }
-    Set<PendingInterval> currentIntervals = new LinkedHashSet<>();
-    Set<PendingInterval> closedIntervals = new LinkedHashSet<>();
-    Map<OutputId, Long> oldestEndByOutputId = new HashMap<>();
-    // Steps can wait for their state to be loaded, and their panes must not wait with them.
-    Map<OutputId, Long> oldestStepEndByOutputId = new HashMap<>();
-    progressByInterval.forEach(
-        (interval, progress) -> {
-          long oldestEndMillis =
-              (interval instanceof StepWindow ? oldestStepEndByOutputId : oldestEndByOutputId)
-                  .merge(interval.outputId(), interval.endMillis(), Math::min);
-          if (interval.endMillis() - oldestEndMillis <= REQUEST_HORIZON_MILLIS) {
-            currentIntervals.add(interval);
-            if (progress.isClosed) {
-              closedIntervals.add(interval);
-            }
-          }
-        });
+    Set<PendingInterval> closedIntervals = new LinkedHashSet<>(currentIntervals);
+    closedIntervals.removeIf(interval -> !interval.isClosed(context.getState().getTimeMillis()));
     owners.poll(
         closedIntervals,
         (ownerId, target) -> {
@@ -314,33 +345,48 @@ public final class MergeCoordinator {
           hedge(target);
         });
     if (context.computeQueue().canStartTasks()) {
-      requestOverdueSources(currentIntervals);
+      requestOverdueSources();
     }
-    if (!closedIntervals.isEmpty() || merges.values().stream().anyMatch(GroupMerge::isWaiting)) {
+    if (!closedIntervals.isEmpty() || merges.getAll().stream().anyMatch(GroupMerge::isWaiting)) {
       schedulePoll();
     }
   }
 
-  /** Sends one message to each node that is asked. */
-  private void requestOverdueSources(Set<PendingInterval> intervals) {
+  /**
+   * Sends one message to each node that is asked for a source of {@link #currentIntervals}. The
+   * later intervals only continue their reads, one per poll.
+   */
+  private void requestOverdueSources() {
     Map<Integer, List<ContributionId>> idsByNodeId = new TreeMap<>();
-    for (GroupMerge merge : merges.values()) {
-      if (merge.isWaiting() && intervals.contains(merge.getInterval())) {
-        merge.poll(
-            (nodeId, source) -> {
-              ContributionId id = new ContributionId(merge.getTarget(), source);
-              idsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id);
-              lateWindows.recordWait(merge, source, nodeId);
-            });
-      } else if (merge.isWaiting()) {
-        merge.applyState(true);
+    List<PendingInterval> laterIntervals = new ArrayList<>();
+    for (PendingInterval interval : merges.listIntervals()) {
+      if (currentIntervals.contains(interval)) {
+        merges.getAll(interval).forEach(merge -> addRequests(merge, idsByNodeId));
+      } else {
+        laterIntervals.add(interval);
       }
+    }
+    if (!laterIntervals.isEmpty()) {
+      merges.getAll(
+          laterIntervals.get(Math.floorMod(laterPollCount++, laterIntervals.size()))).forEach(
+          merge -> merge.applyState(true));
     }
     idsByNodeId.forEach(exchange::request);
   }
 
+  private void addRequests(GroupMerge merge, Map<Integer, List<ContributionId>> idsByNodeId) {
+    if (merge.isWaiting()) {
+      merge.poll(
+          (nodeId, source) -> {
+            ContributionId id = new ContributionId(merge.getTarget(), source);
+            idsByNodeId.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(id);
+            lateWindows.recordWait(merge, source, nodeId);
+          });
+    }
+  }
+
   private Optional<SourceRequests> findRequests(ContributionId id) {
-    return Optional.ofNullable(merges.get(id.target())).map(GroupMerge::getRequests);
+    return Optional.ofNullable(merges.find(id.target())).map(GroupMerge::getRequests);
   }
 
   private boolean isOwner(PendingStage stage, MergeTarget target) {

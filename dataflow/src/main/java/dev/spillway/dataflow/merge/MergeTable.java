@@ -55,6 +55,7 @@ final class MergeTable {
   private final Stage definition;
   private final PendingInterval interval;
   private final long windowStartMillis;
+  private final boolean isExpensive;
 
   /** The rows that wait for the thread of an expensive view. They count as this table's state. */
   private final AtomicLong isolatedRowBytes = new AtomicLong();
@@ -99,8 +100,9 @@ final class MergeTable {
     interval = stage.getInterval();
     windowStartMillis = interval.getWindowStartMillis();
     ComputeQueue queue = context.computeQueue();
+    isExpensive = isExpensive(definition);
     work =
-        isExpensive(definition)
+        isExpensive
             ? queue.createIsolatedSequence(thread, this::getInlineBytes, isolatedRowBytes)
             : queue.createSequence(thread, this::getInlineBytes);
     helperThreads = context.threads().listHelperThreads(thread);
@@ -258,7 +260,7 @@ final class MergeTable {
             target,
             stage,
             work,
-            isExpensive(definition),
+            isExpensive,
             getMaxInlineFinishBytes(),
             chunkBytes -> encodeChunk(committing, expectedCount, partitioning, chunkBytes),
             () -> {

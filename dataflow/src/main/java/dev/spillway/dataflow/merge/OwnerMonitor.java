@@ -88,12 +88,8 @@ final class OwnerMonitor {
             entry ->
                 !closedIntervals.contains(entry.getKey())
                     || entry.getKey().getGeneration() != entry.getValue().generation);
-    if (!watches.keySet().containsAll(closedIntervals)) {
-      Set<Integer> ownerIds = listWatchedNodeIds(assignment);
-      closedIntervals.forEach(
-          interval ->
-              watches.computeIfAbsent(interval, _ -> createWatch(interval, ownerIds, assignment)));
-    }
+    closedIntervals.forEach(
+        interval -> watches.computeIfAbsent(interval, _ -> createWatch(interval, assignment)));
     boolean isHeartbeatDue = false;
     pollsSinceHeartbeat++;
     for (Watch watch : watches.values()) {
@@ -119,28 +115,21 @@ final class OwnerMonitor {
     }
   }
 
-  private Set<Integer> listWatchedNodeIds(Assignment assignment) {
-    return context.getMembership().getLiveMembers().stream()
-        .map(Member::nodeId)
-        .filter(id -> id != context.getNodeId())
-        .filter(id -> assignment.getStandby(id).nodeId() == context.getNodeId())
-        .collect(Collectors.toSet());
-  }
-
-  private Watch createWatch(
-      PendingInterval interval, Set<Integer> ownerIds, Assignment assignment) {
+  private Watch createWatch(PendingInterval interval, Assignment assignment) {
     Watch watch = new Watch(interval.getGeneration());
     for (PendingStage stage : interval.getStages()) {
-      for (MergeTarget target : MergeTarget.listAll(stage)) {
-        int ownerId = assignment.getOwner(stage, target.group()).nodeId();
-        Optional<Integer> stateStandbyId =
-            assignment.findStateStandby(stage, target.group()).map(Member::nodeId);
+      int groupCount = stage.getGroupCount();
+      for (int group = 0; group < groupCount; group++) {
+        int ownerId = assignment.getOwner(stage, group).nodeId();
+        Optional<Member> stateStandby = assignment.findStateStandby(stage, group);
         if (ownerId == context.getNodeId()) {
-          stateStandbyId.ifPresent(watch.stateStandbyIds::add);
-        } else if (stateStandbyId
-            .map(id -> id == context.getNodeId())
-            .orElse(ownerIds.contains(ownerId))) {
-          watch.targetsByOwnerId.computeIfAbsent(ownerId, _ -> new ArrayList<>()).add(target);
+          stateStandby.ifPresent(standby -> watch.stateStandbyIds.add(standby.nodeId()));
+        } else if (stateStandby.orElseGet(() -> assignment.getStandby(ownerId)).nodeId()
+            == context.getNodeId()) {
+          watch
+              .targetsByOwnerId
+              .computeIfAbsent(ownerId, _ -> new ArrayList<>())
+              .add(MergeTarget.create(stage, group));
         }
       }
     }

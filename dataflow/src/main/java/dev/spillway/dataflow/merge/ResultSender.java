@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
 final class ResultSender {
   /** The limit, in full chunks. Each merge thread can exceed it by one. */
   private static final long MAX_PENDING_CHUNK_COUNT = 4;
+
+  /**
+   * The limit for small chunks. Each one has timers and retries in the log, and without a limit a
+   * backlog of windows with many key groups would be replicated all at once.
+   */
+  private static final int MAX_PENDING_SMALL_CHUNK_COUNT = 512;
 
   /** A sender that is ahead counts as stalled if it stages no chunk for this long. */
   private static final long RIVAL_TIMEOUT_NANOS = 300_000_000;
@@ -72,6 +79,7 @@ final class ResultSender {
   private final int chunkBytes;
   private final ResultQuota quota;
   private final AtomicLong pendingBytes = new AtomicLong();
+  private final AtomicInteger pendingChunkCount = new AtomicInteger();
 
   /** The transfers that wait for the limit, by output id. The first output is served next. */
   private final SequencedMap<OutputId, PriorityQueue<Transfer>> queuesByOutputId =
@@ -120,6 +128,7 @@ final class ResultSender {
   private ResultChunk encodeChunk(Result result, int reservedBytes) {
     ResultChunk chunk = result.encoder.apply(chunkBytes);
     pendingBytes.addAndGet(chunk.batches().remaining() - reservedBytes);
+    pendingChunkCount.incrementAndGet();
     return chunk;
   }
 
@@ -151,6 +160,7 @@ final class ResultSender {
             .thenAccept(
                 isAccepted -> {
                   pendingBytes.addAndGet(-byteCount);
+pendingChunkCount.decrementAndGet();
                   if (isAccepted && !header.isLastChunk()) {
                     sendUnlessBehind(transfer, chunk.index() + 1);
                   }
@@ -234,6 +244,7 @@ final class ResultSender {
   }
 
   private boolean isAtLimit() {
-    return pendingBytes.get() >= MAX_PENDING_CHUNK_COUNT * chunkBytes;
+    return pendingBytes.get() >= MAX_PENDING_CHUNK_COUNT * chunkBytes
+ || pendingChunkCount.get() >= MAX_PENDING_SMALL_CHUNK_COUNT;
   }
 }
