@@ -62,7 +62,14 @@ final class Pipeline implements Exchange.Receiver {
     units =
         new UnitCoordinator(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
     states = new StateRegistry(context);
-    merges = new MergeCoordinator(context, outbox, exchange, states, config.resultChunkBytes(), config.getMaxEagerMergeCount());
+    merges =
+        new MergeCoordinator(
+            context,
+            outbox,
+            exchange,
+            states,
+            config.resultChunkBytes(),
+            config.getMaxEagerMergeCount());
     compactor = new Compactor(context, config.resultChunkBytes());
   }
 

@@ -41,7 +41,8 @@ public final class Outbox {
 
   private final NodeContext context;
   private final Exchange exchange;
-  private final TargetMap<TargetEntries> entriesByTarget = new TargetMap<>(target -> target.account.close());
+  private final TargetMap<TargetEntries> entriesByTarget =
+      new TargetMap<>(target -> target.account.close());
 
   private static final class TargetEntries {
     final MergeTarget id;
@@ -185,15 +186,20 @@ public final class Outbox {
   public void pushToNewOwners() {
     removeCommitted();
     Delivery delivery = new Delivery();
-    entriesByTarget.getAll().stream().limit(maxMovedTargetCount).forEach(
-        target -> {
-          Member previous = target.owner;
-          target.owner = getAssignment().getOwner(target.stage, target.id.group());
-          if (target.owner.incarnation() != previous.incarnation()) {
-            target.entries.replaceAll((_, entry) -> createFailoverEntry(entry, previous));
-            target.entries.values().forEach(entry -> delivery.add(target.owner.nodeId(), entry));
-          }
-        });
+    entriesByTarget.getAll().stream()
+        .limit(maxMovedTargetCount)
+        .forEach(
+            target -> {
+              Member previous = target.owner;
+              target.owner = getAssignment().getOwner(target.stage, target.id.group());
+              if (target.owner.incarnation() != previous.incarnation()) {
+                target.entries.replaceAll((_, entry) -> createFailoverEntry(entry, previous));
+                target
+                    .entries
+                    .values()
+                    .forEach(entry -> delivery.add(target.owner.nodeId(), entry));
+              }
+            });
     delivery.send();
   }
 

@@ -73,7 +73,8 @@ final class CoverLedger {
   List<Contribution> accept(Contribution contribution, boolean canWholeUnitArrive) {
     Source source = contribution.id().source();
     if (!(source instanceof Source.UnitPart part) || part.isWhole()) {
-      stagedBytes -= Contribution.sumRowBytes(Objects.requireNonNull(gaps.remove(source)).stagedShards);
+      stagedBytes -=
+          Contribution.sumRowBytes(Objects.requireNonNull(gaps.remove(source)).stagedShards);
       return List.of(contribution);
     }
     Gap gap = Objects.requireNonNull(gaps.get(getWholeSource(source)));

@@ -1,7 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.exchange.TargetMap;
-import java.util.HashSet;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
@@ -9,6 +7,7 @@ import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.TargetMap;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.ComputeThreads;
@@ -25,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -63,8 +63,8 @@ public final class MergeCoordinator {
 
   /**
    * With this many merges, a further interval gets its own only within {@link
-   * #REQUEST_HORIZON_MILLIS}. Its contributions wait at their senders until then, so the main loop's
-   * work does not grow with a backlog.
+   * #REQUEST_HORIZON_MILLIS}. Its contributions wait at their senders until then, so the main
+   * loop's work does not grow with a backlog.
    */
   private final int maxEagerMergeCount;
 
@@ -95,7 +95,7 @@ public final class MergeCoordinator {
       Exchange exchange,
       StateRegistry states,
       int resultChunkBytes,
- int maxEagerMergeCount) {
+      int maxEagerMergeCount) {
     this.maxEagerMergeCount = maxEagerMergeCount;
     this.context = context;
     this.exchange = exchange;
@@ -167,7 +167,8 @@ public final class MergeCoordinator {
     for (PendingInterval interval : intervals) {
       if (!previous.containsKey(interval)
           && !currentIntervals.contains(interval)
-          && (previousDeferred.contains(interval) || merges.getAll().size() >= maxEagerMergeCount)) {
+          && (previousDeferred.contains(interval)
+              || merges.getAll().size() >= maxEagerMergeCount)) {
         deferredIntervals.add(interval);
         continue;
       }
@@ -189,7 +190,9 @@ public final class MergeCoordinator {
     }
   }
 
-  /** Returns the {@code intervals} within {@link #REQUEST_HORIZON_MILLIS} of their output's oldest. */
+  /**
+   * Returns the {@code intervals} within {@link #REQUEST_HORIZON_MILLIS} of their output's oldest.
+   */
   private static Set<PendingInterval> selectCurrentIntervals(List<PendingInterval> intervals) {
     Set<PendingInterval> selected = new LinkedHashSet<>();
     Map<OutputId, Long> oldestEndByOutputId = new HashMap<>();
@@ -215,7 +218,8 @@ public final class MergeCoordinator {
     history.removeOutputs(this::isDropped);
     context.threads().expensive().removeThreads(this::isDropped);
     Map<Integer, Long> bytesByTableId = new HashMap<>();
-    merges.getAll()
+    merges
+        .getAll()
         .forEach(
             merge -> bytesByTableId.merge(merge.getTableId(), merge.getPinnedBytes(), Long::sum));
     long totalBytes = bytesByTableId.values().stream().mapToLong(Long::longValue).sum();
@@ -266,7 +270,9 @@ public final class MergeCoordinator {
     if (isNewMembership) {
       merges.removeIf(
           merge ->
-              !merge.isFinished() && !merge.isHedge() && !isOwner(merge.getStage(), merge.getTarget()));
+              !merge.isFinished()
+                  && !merge.isHedge()
+                  && !isOwner(merge.getStage(), merge.getTarget()));
     }
   }
 
@@ -367,9 +373,9 @@ public final class MergeCoordinator {
       }
     }
     if (!laterIntervals.isEmpty()) {
-      merges.getAll(
-          laterIntervals.get(Math.floorMod(laterPollCount++, laterIntervals.size()))).forEach(
-          merge -> merge.applyState(true));
+      merges
+          .getAll(laterIntervals.get(Math.floorMod(laterPollCount++, laterIntervals.size())))
+          .forEach(merge -> merge.applyState(true));
     }
     idsByNodeId.forEach(exchange::request);
   }

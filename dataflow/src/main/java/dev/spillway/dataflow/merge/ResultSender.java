@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -160,7 +160,7 @@ final class ResultSender {
             .thenAccept(
                 isAccepted -> {
                   pendingBytes.addAndGet(-byteCount);
-pendingChunkCount.decrementAndGet();
+                  pendingChunkCount.decrementAndGet();
                   if (isAccepted && !header.isLastChunk()) {
                     sendUnlessBehind(transfer, chunk.index() + 1);
                   }
@@ -245,6 +245,6 @@ pendingChunkCount.decrementAndGet();
 
   private boolean isAtLimit() {
     return pendingBytes.get() >= MAX_PENDING_CHUNK_COUNT * chunkBytes
- || pendingChunkCount.get() >= MAX_PENDING_SMALL_CHUNK_COUNT;
+        || pendingChunkCount.get() >= MAX_PENDING_SMALL_CHUNK_COUNT;
   }
 }

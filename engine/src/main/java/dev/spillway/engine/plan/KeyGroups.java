@@ -57,11 +57,14 @@ public record KeyGroups(int partitionCount, int count, Division division) {
 
   /** Returns as many key groups for running state. Up to two per partition, they are the same. */
   public KeyGroups forRunningState() {
-    return count <= 2 * partitionCount ? this : new KeyGroups(partitionCount, count, Division.HALVING);
+    return count <= 2 * partitionCount
+        ? this
+        : new KeyGroups(partitionCount, count, Division.HALVING);
   }
 
   public static KeyGroups readFrom(WireReader reader) {
-    return new KeyGroups(reader.readVarInt(), reader.readVarInt(), reader.readEnum(Division.values()));
+    return new KeyGroups(
+        reader.readVarInt(), reader.readVarInt(), reader.readEnum(Division.values()));
   }
 
   public void writeTo(WireWriter writer) {
@@ -89,7 +92,8 @@ public record KeyGroups(int partitionCount, int count, Division division) {
       // As in linear hashing, with the leading bits of the virtual group as the low bits of a hash.
       int powerOfTwo = Integer.highestOneBit(rangeCount);
       int rangeNumber = reverseBits(virtualGroup) & (2 * powerOfTwo - 1);
-      return (rangeNumber < rangeCount ? rangeNumber : rangeNumber - powerOfTwo) * partitionCount + partition;
+      return (rangeNumber < rangeCount ? rangeNumber : rangeNumber - powerOfTwo) * partitionCount
+          + partition;
     }
     int rangeIndex =
         virtualGroup % VIRTUAL_GROUPS_PER_PARTITION * rangeCount / VIRTUAL_GROUPS_PER_PARTITION;
@@ -109,7 +113,8 @@ public record KeyGroups(int partitionCount, int count, Division division) {
       int powerOfTwo = Integer.highestOneBit(rangeCount);
       boolean isHalf = rangeNumber >= powerOfTwo || rangeNumber + powerOfTwo < rangeCount;
       int first = base + reverseBits(rangeNumber);
-      return new VirtualGroupRange(first, first + VIRTUAL_GROUPS_PER_PARTITION / (isHalf ? 2 * powerOfTwo : powerOfTwo));
+      return new VirtualGroupRange(
+          first, first + VIRTUAL_GROUPS_PER_PARTITION / (isHalf ? 2 * powerOfTwo : powerOfTwo));
     }
     int rangeIndex = rangeNumber % 2 == 0 ? rangeNumber / 2 : rangeCount - (rangeNumber + 1) / 2;
     return new VirtualGroupRange(
@@ -119,6 +124,7 @@ public record KeyGroups(int partitionCount, int count, Division division) {
 
   /** Reverses the bits of {@code value} that number a virtual group within its partition. */
   private static int reverseBits(int value) {
-    return Integer.reverse(value) >>> Integer.numberOfLeadingZeros(VIRTUAL_GROUPS_PER_PARTITION - 1);
+    return Integer.reverse(value)
+        >>> Integer.numberOfLeadingZeros(VIRTUAL_GROUPS_PER_PARTITION - 1);
   }
 }

@@ -1,16 +1,16 @@
 package dev.spillway.log.relay;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.Set;
-import java.nio.ByteBuffer;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Derives paths to other nodes from their {@link Beacon}s. A link counts only if it works in both
@@ -86,7 +86,8 @@ final class PathTable {
     Link link = getLink(senderId);
     link.silenceMillis = 0;
     if (!beacon.encodedPaths().equals(link.encodedPaths)) {
-      List<List<Integer>> paths = new WireReader(beacon.encodedPaths().duplicate()).readList(PathTable::readPath);
+      List<List<Integer>> paths =
+          new WireReader(beacon.encodedPaths().duplicate()).readList(PathTable::readPath);
       link.pathsByNodeId =
           paths.stream()
               .filter(path -> !path.contains(ownId))

@@ -1,9 +1,9 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.state.Member;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.Command;
+import dev.spillway.log.state.Member;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.HashMap;

@@ -287,8 +287,8 @@ public final class ChunkTable {
   }
 
   /**
-   * Unlists a draining node that has no copy of an unavailable chunk. The
-   * only replica is replaced by a permanent member, which goes on searching for the chunk.
+   * Unlists a draining node that has no copy of an unavailable chunk. The only replica is replaced
+   * by a permanent member, which goes on searching for the chunk.
    */
   void abandonReplica(long chunkId, int nodeId, Membership membership) {
     Entry entry = entries.get(chunkId);

@@ -82,7 +82,10 @@ public sealed interface Command {
   /** Unlists {@code nodeId}, which has no space for these chunks, unless it is the only replica. */
   record RemoveReplicas(int nodeId, List<Long> chunkIds) implements Command {}
 
-  /** Unlists the draining {@code nodeId} from those of these chunks that are unavailable. It has no copy. */
+  /**
+   * Unlists the draining {@code nodeId} from those of these chunks that are unavailable. It has no
+   * copy.
+   */
   record AbandonReplicas(int nodeId, List<Long> chunkIds) implements Command {}
 
   /** Records that {@code nodeId} has stored a chunk, and forgets replicas that are not needed. */

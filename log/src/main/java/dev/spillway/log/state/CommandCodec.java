@@ -53,7 +53,10 @@ final class CommandCodec {
       case Command.MarkUnavailable(List<Long> chunkIds) ->
           writer.writeByte(70).writeList(chunkIds, (id, target) -> target.writeVarLong(id));
       case Command.AbandonReplicas(int nodeId, List<Long> chunkIds) ->
-          writer.writeByte(77).writeVarInt(nodeId).writeList(chunkIds, (id, target) -> target.writeVarLong(id));
+          writer
+              .writeByte(77)
+              .writeVarInt(nodeId)
+              .writeList(chunkIds, (id, target) -> target.writeVarLong(id));
       case Command.RemoveReplicas(int nodeId, List<Long> chunkIds) ->
           writer
               .writeByte(72)
@@ -180,7 +183,8 @@ final class CommandCodec {
       case 73 -> new Command.SkipWindows(reader.readVarInt());
       case 70 -> new Command.MarkUnavailable(reader.readList(WireReader::readVarLong));
       case 77 ->
-          new Command.AbandonReplicas(reader.readVarInt(), reader.readList(WireReader::readVarLong));
+          new Command.AbandonReplicas(
+              reader.readVarInt(), reader.readList(WireReader::readVarLong));
       case 72 ->
           new Command.RemoveReplicas(reader.readVarInt(), reader.readList(WireReader::readVarLong));
       case 9 -> new Command.AddReplica(reader.readVarLong(), reader.readVarInt());

@@ -1,12 +1,12 @@
 package dev.spillway.log.state;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -43,7 +43,8 @@ public final class Membership {
             .findFirst()
             .orElse(liveMembers);
     this.members.forEach(member -> membersByNodeId.putIfAbsent(member.nodeId(), member));
-    liveMembers.forEach(member -> liveMembersByIncarnation.putIfAbsent(member.incarnation(), member));
+    liveMembers.forEach(
+        member -> liveMembersByIncarnation.putIfAbsent(member.incarnation(), member));
     placement = new PlacementPolicy(this.members, getDurableCopyCount());
   }
 

@@ -1,17 +1,16 @@
 package dev.spillway.log.state;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Address;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Membership, the live incarnations and what they report. */
 public final class NodeTable {
@@ -259,8 +258,8 @@ public final class NodeTable {
     writer.writeVarInt(lastIncarnation).writeVarLong(planEpoch);
 
     writer.writeVarInt(liveIncarnations.size());
-    new TreeMap<>(liveIncarnations).forEach(
-        (number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));
+    new TreeMap<>(liveIncarnations)
+        .forEach((number, incarnation) -> incarnation.writeTo(writer.writeVarInt(number)));
     writer.writeList(drainedNodeIds, (nodeId, target) -> target.writeVarInt(nodeId));
   }
 }

@@ -8,12 +8,10 @@ import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.engine.stage.StageInput;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

@@ -94,10 +94,15 @@ public final class PendingStage {
     }
     Origins origins = interval.getOrigins();
     long recordCount = 0;
-    for (int origin = group; origin < origins.getCount(); origin += interval.getKeyGroups().count()) {
+    for (int origin = group;
+        origin < origins.getCount();
+        origin += interval.getKeyGroups().count()) {
       for (Slice slice : interval.getSlices()) {
         recordCount +=
-            slice.findUnit(origins.getIncarnation(origin)).map(CoverUnit::getRecordCount).orElse(0L);
+            slice
+                .findUnit(origins.getIncarnation(origin))
+                .map(CoverUnit::getRecordCount)
+                .orElse(0L);
       }
     }
     return recordCount;

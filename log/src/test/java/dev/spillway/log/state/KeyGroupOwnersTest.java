@@ -2,14 +2,14 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.transport.Address;
-import java.util.Collections;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.VirtualGroupRange;
+import dev.spillway.transport.Address;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -56,26 +56,34 @@ class KeyGroupOwnersTest {
       membership = membership.withMember(createMember(nodeCount - 1));
       KeyGroupOwners grown = owners.rebalance(partitionCount, membership);
       // Both copies of the halved range, and the standby's copy of the previous node's range.
-      assertThat(computeLoadedShare(owners, grown, partitionCount)).isLessThanOrEqualTo(3.0 / (nodeCount - 1));
+      assertThat(computeLoadedShare(owners, grown, partitionCount))
+          .isLessThanOrEqualTo(3.0 / (nodeCount - 1));
       for (Member drained : membership.getMembers()) {
-        KeyGroupOwners shrunk = grown.rebalance(partitionCount, membership.withMember(drained.toDraining()));
+        KeyGroupOwners shrunk =
+            grown.rebalance(partitionCount, membership.withMember(drained.toDraining()));
         // Also the drained node's range, which the owner of the last slot takes.
-        assertThat(computeLoadedShare(grown, shrunk, partitionCount)).isLessThanOrEqualTo(5.0 / (nodeCount - 1));
+        assertThat(computeLoadedShare(grown, shrunk, partitionCount))
+            .isLessThanOrEqualTo(5.0 / (nodeCount - 1));
       }
       owners = grown;
     }
   }
 
   /** Returns the share of both copies of a view's state that is new on its node {@code after}. */
-  private static double computeLoadedShare(KeyGroupOwners before, KeyGroupOwners after, int partitionCount) {
+  private static double computeLoadedShare(
+      KeyGroupOwners before, KeyGroupOwners after, int partitionCount) {
     Set<Map.Entry<Integer, VirtualGroupRange>> replicas = listReplicas(after, partitionCount);
     replicas.removeAll(listReplicas(before, partitionCount));
-    return replicas.stream().map(Map.Entry::getValue).mapToInt(range -> range.end() - range.first()).sum()
+    return replicas.stream()
+            .map(Map.Entry::getValue)
+            .mapToInt(range -> range.end() - range.first())
+            .sum()
         / (2.0 * partitionCount * KeyGroups.VIRTUAL_GROUPS_PER_PARTITION);
   }
 
   /** Returns pairs of a node id and a range that the node holds. */
-  private static Set<Map.Entry<Integer, VirtualGroupRange>> listReplicas(KeyGroupOwners owners, int partitionCount) {
+  private static Set<Map.Entry<Integer, VirtualGroupRange>> listReplicas(
+      KeyGroupOwners owners, int partitionCount) {
     KeyGroups keyGroups = new KeyGroups(partitionCount, owners.getSlotCount()).forRunningState();
     Set<Map.Entry<Integer, VirtualGroupRange>> replicas = new HashSet<>();
     for (int group = 0; group < keyGroups.count(); group++) {

@@ -50,11 +50,30 @@ public final class SimulatorMain {
     return result.failures().isEmpty() ? 0 : 1;
   }
 
-  @Command(name = "scale", description = "Runs a large cluster and prints each node's traffic.")
+  @Command(
+      name = "scale",
+      mixinStandardHelpOptions = true,
+      showDefaultValues = true,
+      description = "Runs a large cluster and prints each node's traffic and CPU time.")
   void runAtScale(
       @Option(names = "--nodes", defaultValue = "64") int nodeCount,
-      @Option(names = "--workers", defaultValue = "2000") int workerCount) {
-    System.out.print(ScaleRun.run(nodeCount, workerCount).formatTable());
+      @Option(
+              names = "--workers",
+              defaultValue = "0",
+              description = "Runs a burst on this many workers, and charges no CPU time")
+          int workerCount,
+      @Option(
+              names = "--cpu-factor",
+              defaultValue = "1",
+              description =
+                  "Charges this multiple of their measured CPU time to the main and consensus"
+                      + " loops; 0 makes the run deterministic")
+          double cpuFactor) {
+    ScaleRun.Report report =
+        workerCount > 0
+            ? ScaleRun.run(nodeCount, workerCount)
+            : ScaleRun.runOnNodes(nodeCount, cpuFactor);
+    System.out.print(report.formatTable());
   }
 
   @Command(

@@ -1,11 +1,11 @@
 package dev.spillway.log.consensus.identity;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.spillway.log.config.LogConfig;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Chooses the cluster that a node with an empty disk joins. */
@@ -27,7 +27,8 @@ final class ClusterSelector {
       return Optional.empty();
     }
     // This runs for each announcement, so no contact is compared with all others.
-    List<ClusterIdentity> identities = contacts.stream().map(Contact::getIdentity).distinct().toList();
+    List<ClusterIdentity> identities =
+        contacts.stream().map(Contact::getIdentity).distinct().toList();
     List<Contact> candidates =
         contacts.stream()
             .filter(contact -> contact.announcement().isJoinable() && contact.isConfiguredPeer())
@@ -36,20 +37,20 @@ final class ClusterSelector {
     Map<ClusterIdentity, Long> seedCounts = new HashMap<>();
     return candidates.stream()
         .max(
-            Comparator.comparingLong((Contact contact) -> seedCounts.computeIfAbsent(contact.getIdentity(), identity -> countSeeds(identity, candidates)))
+            Comparator.comparingLong(
+                    (Contact contact) ->
+                        seedCounts.computeIfAbsent(
+                            contact.getIdentity(), identity -> countSeeds(identity, candidates)))
                 .thenComparing(contact -> contact.announcement().isReceiverMember())
                 .thenComparing(Contact::hasLeader))
         .map(Contact::getIdentity);
   }
 
   private static boolean hasSuccessor(Contact contact, List<ClusterIdentity> identities) {
-    return identities.stream()
-        .anyMatch(other -> other.isSuccessorOf(contact.getIdentity()));
+    return identities.stream().anyMatch(other -> other.isSuccessorOf(contact.getIdentity()));
   }
 
   private static long countSeeds(ClusterIdentity identity, List<Contact> candidates) {
-    return candidates.stream()
-        .filter(other -> other.isSeed() && other.belongsTo(identity))
-        .count();
+    return candidates.stream().filter(other -> other.isSeed() && other.belongsTo(identity)).count();
   }
 }

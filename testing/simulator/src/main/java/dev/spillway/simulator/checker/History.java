@@ -42,6 +42,12 @@ public final class History {
     isChunkOnline = predicate;
   }
 
+  /** Removes the checks of each node's state after each entry, which dominate a large run. */
+  public void removeEntryCheckers() {
+    checkers.removeIf(
+        checker -> checker instanceof RetainedInput || checker instanceof NoStaleState);
+  }
+
   public void addChecker(Checker checker) {
     checkers.add(checker);
   }

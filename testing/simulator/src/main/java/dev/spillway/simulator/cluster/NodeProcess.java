@@ -16,13 +16,14 @@ import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.ResultIndex;
 import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.Slice;
+import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
+import dev.spillway.simulator.environment.SimulatedScheduler;
 import dev.spillway.transport.PeerNetwork;
-import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerIdentity;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
@@ -45,7 +46,8 @@ public final class NodeProcess {
   private final int nodeId;
   private final WorkerHosts workerHosts;
   private final SimulatedProcess process;
-  private final Scheduler mainLoop;
+  private final SimulatedScheduler mainLoop;
+  private final SimulatedScheduler consensusLoop;
   private final ReplicatedLog log;
   private final Router router;
   private final Dataflow dataflow;
@@ -65,6 +67,10 @@ public final class NodeProcess {
     nodeId = machine.getNodeId();
     process = world.createProcess(machine.toString(), machine.getHost());
     mainLoop = process.createScheduler(LOOP_DELAY);
+    DelayDistribution diskDelay = world.scenario().diskDelay();
+    consensusLoop =
+        process.createScheduler(
+            LOOP_DELAY.withStalls(diskDelay.stallProbability() / 10, diskDelay.maxStallNanos()));
     PeerNetwork network = world.network().attachNode(nodeId, process);
     log = new ReplicatedLog(config, createLogEnvironment(machine, network, registry));
     RouterConfig routerConfig =
@@ -91,6 +97,14 @@ public final class NodeProcess {
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  public SimulatedScheduler getMainLoop() {
+    return mainLoop;
+  }
+
+  public SimulatedScheduler getConsensusLoop() {
+    return consensusLoop;
   }
 
   public SimulatedDisk getSpillDisk() {
@@ -193,8 +207,7 @@ public final class NodeProcess {
         network,
         new SplittableRandom(world.random().nextLong()),
         mainLoop,
-        process.createScheduler(
-            LOOP_DELAY.withStalls(diskDelay.stallProbability() / 10, diskDelay.maxStallNanos())),
+        consensusLoop,
         process.createScheduler(LOOP_DELAY),
         process.createDiskScheduler(diskDelay),
         process.createDiskScheduler(diskDelay),
@@ -227,12 +240,12 @@ public final class NodeProcess {
 
     @Override
     public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
-      world.history().record(checker -> checker.onInputCommitted(slice.tableId(), chunk));
+      recordEvent(checker -> checker.onInputCommitted(slice.tableId(), chunk));
     }
 
     @Override
     public void onPublished(int streamId, PublishedWindows windows) {
-      world.history().record(checker -> checker.onPublished(windows));
+      recordEvent(checker -> checker.onPublished(windows));
       CompletableFuture<Void> publication = nextPublication;
       nextPublication = new CompletableFuture<>();
       publication.complete(null);
@@ -240,7 +253,12 @@ public final class NodeProcess {
 
     @Override
     public void onEntryApplied() {
-      world.history().recordEntry(nodeId, log.getState(), log.isServing());
+      mainLoop.runUncharged(
+          () -> world.history().recordEntry(nodeId, log.getState(), log.isServing()));
+    }
+
+    private void recordEvent(Consumer<Checker> event) {
+      mainLoop.runUncharged(() -> world.history().record(event));
     }
   }
 }

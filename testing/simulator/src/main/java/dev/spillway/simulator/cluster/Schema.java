@@ -166,6 +166,13 @@ public final class Schema {
   public static final Schema ONE_SECOND_VIEWS =
       new Schema(SCRIPT.replaceAll("'[0-9.]+' SECOND", "'1' SECOND"));
 
+  /** {@link #ONE_SECOND_VIEWS} without the partitioned top-k, like the workload {@code counts}. */
+  public static final Schema COUNTS =
+      new Schema(
+          SCRIPT
+              .replaceAll("'[0-9.]+' SECOND", "'1' SECOND")
+              .replaceAll("CREATE VIEW top_per_category[^;]*;", ""));
+
   /** Also a view with a window of 10 s, and table {@code orders}, which has one key. */
   public static final Schema TWO_TABLES =
       new Schema(SCRIPT + CREATE_LONG_VIEW.formatted(10) + CREATE_SECOND_TABLE);

@@ -281,7 +281,10 @@ public final class SimulatedNetwork {
     private void deliver(int receiverId, PeerChannel channel, byte[] frame) {
       Endpoint receiver = endpoints.get(receiverId);
       Subscription subscription = receiver == null ? null : receiver.subscriptions.get(channel);
-      if (subscription != null && !isBlocked(nodeId, receiverId)) {
+      if (receiver != null && subscription != null && !isBlocked(nodeId, receiverId)) {
+        if (receiverId != nodeId) {
+          receiver.process.getTraffic().addMessage(TrafficCounter.RECEIVED, frame.length);
+        }
         subscription.scheduler.execute(
             () -> subscription.listener.onMessage(nodeId, ByteBuffer.wrap(frame)));
       }

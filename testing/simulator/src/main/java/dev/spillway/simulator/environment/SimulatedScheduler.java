@@ -5,6 +5,7 @@ import dev.spillway.transport.Scheduler;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One thread of a {@link SimulatedProcess}. Tasks run in FIFO order, each after a random delay, so
@@ -28,6 +29,7 @@ public final class SimulatedScheduler implements Scheduler {
   private boolean hasCpu;
 
   private long stallEndNanos = Long.MIN_VALUE;
+  private @Nullable CpuMeter meter;
 
   SimulatedScheduler(
       SimulatedProcess process,
@@ -84,6 +86,23 @@ public final class SimulatedScheduler implements Scheduler {
     time.schedule(nanos, this::scheduleNextTask);
   }
 
+  /**
+   * Charges each later task's CPU time to {@code nextMeter}, or none if that is null. A task has
+   * its effects when it starts, and then blocks the thread.
+   */
+  public void setCpuMeter(@Nullable CpuMeter nextMeter) {
+    meter = nextMeter;
+  }
+
+  /** Runs {@code action}, which belongs to the simulator, within the current task at no cost. */
+  public void runUncharged(Runnable action) {
+    if (meter == null) {
+      action.run();
+    } else {
+      meter.runExcluded(action);
+    }
+  }
+
   private boolean isBlocked() {
     return process.isPaused() || time.getNowNanos() < stallEndNanos;
   }
@@ -105,7 +124,11 @@ public final class SimulatedScheduler implements Scheduler {
     } else if (!isBlocked()) {
       time.setRunningProcess(process);
       try {
-        readyTasks.remove().run();
+        if (meter == null) {
+          readyTasks.remove().run();
+        } else {
+          stall(meter.runTask(readyTasks.remove()));
+        }
       } catch (RuntimeException | Error failure) {
         process.exitIfExpected(failure);
         // A process that has exited during the task has no further effect, whatever it throws.

@@ -5,6 +5,9 @@ import java.util.TreeMap;
 
 /** The messages and bytes that one process has exchanged with others, by kind of traffic. */
 public final class TrafficCounter {
+  /** The kind of all messages from other nodes. A sent one has the name of its channel. */
+  static final String RECEIVED = "received";
+
   private final Map<String, Totals> totalsByKind = new TreeMap<>();
 
   /** A number of messages, and their size without transport framing. */

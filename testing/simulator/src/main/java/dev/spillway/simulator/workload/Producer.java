@@ -50,11 +50,16 @@ public final class Producer implements Client {
   }
 
   public Producer(World world, Cluster cluster, int producerId, int tableId) {
+    this(world, cluster, producerId, tableId, KINDS.get(producerId % KINDS.size()));
+  }
+
+  public Producer(
+      World world, Cluster cluster, int producerId, int tableId, ProducerKey.Kind kind) {
     this.tableId = tableId;
     this.world = world;
     this.cluster = cluster;
     this.producerId = producerId;
-    kind = KINDS.get(producerId % KINDS.size());
+    this.kind = kind;
     partition = kind == ProducerKey.Kind.KAFKA ? producerId % Cluster.PARTITION_COUNT : 0;
     machine = cluster.getMachines().get(producerId % cluster.getMachines().size());
   }

@@ -13,9 +13,9 @@ import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Disk;
 import java.io.IOException;
-import java.util.SplittableRandom;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,7 +191,8 @@ class ChunkRepairTest {
     cluster.runForMillis(60_000);
 
     cluster.waitUntil(() -> log.getState().getNodes().isDrained(0));
-    assertThat(log.getState().getChunks().stream().filter(chunk -> log.storesChunk(chunk.chunkId())))
+    assertThat(
+            log.getState().getChunks().stream().filter(chunk -> log.storesChunk(chunk.chunkId())))
         .isNotEmpty();
   }
 
@@ -246,7 +247,13 @@ class ChunkRepairTest {
     cluster.append(chunkCount);
     cluster.cutAllPower();
     for (int nodeId : cluster.disks.keySet()) {
-      Disk disk = cluster.disks.get(nodeId).mount(new SimulatedProcess("operator", cluster.time, new SplittableRandom(0)), "chunks");
+      Disk disk =
+          cluster
+              .disks
+              .get(nodeId)
+              .mount(
+                  new SimulatedProcess("operator", cluster.time, new SplittableRandom(0)),
+                  "chunks");
       for (String name : disk.listFiles()) {
         disk.delete(name);
       }
