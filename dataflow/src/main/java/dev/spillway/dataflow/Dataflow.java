@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -57,6 +58,7 @@ public final class Dataflow {
   private final WarmUp warmUp;
   private final SpillArea spillArea;
   private final TableReader tables;
+  private final MirrorFeed mirrors;
 
   private @Nullable Pipeline pipeline;
 
@@ -100,6 +102,11 @@ public final class Dataflow {
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
     tables =
         new TableReader(log, environment.mainLoop(), config.maxStateBytes() / ROW_CACHE_DIVISOR);
+    mirrors = new MirrorFeed(log, environment.mainLoop(), environment.compute().mirror());
+  }
+
+  public MirrorFeed getMirrorFeed() {
+    return mirrors;
   }
 
   public TableReader getTableReader() {
@@ -115,6 +122,7 @@ public final class Dataflow {
     spillArea.deleteLeftoverFiles();
     log.addListener(new StateObserver());
     tables.start();
+    log.addListener(mirrors);
     log.setAdmission(admission);
     log.setReport(admission::getReport);
     log.setStartCondition(this::isReadyForWork);
@@ -144,7 +152,7 @@ public final class Dataflow {
     long nowMillis = environment.clock().getMonotonicMillis();
     startDeadlineMillis = Math.min(startDeadlineMillis, nowMillis + START_TIMEOUT_MILLIS);
     return nowMillis >= startDeadlineMillis
-        || (isWarmedUp() && environment.jobRunner().getStatus().readyResidentCount() > 0);
+        || (isWarmedUp() && mirrors.isCaughtUp() && environment.jobRunner().getStatus().readyResidentCount() > 0);
   }
 
   /** Returns the pipeline of the current incarnation, or null while the node has none. */
@@ -169,6 +177,7 @@ public final class Dataflow {
                   spillArea,
                   environment.mainLoop()),
               tables,
+              mirrors,
               metrics,
               incarnation);
       pipeline = new Pipeline(context, environment, config);

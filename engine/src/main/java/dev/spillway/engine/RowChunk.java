@@ -141,6 +141,16 @@ public final class RowChunk {
     return bytes.length + Integer.BYTES * (2L * keyOffsets.length + slots.length);
   }
 
+  int getChangeCount() {
+    return changeOffsets.length;
+  }
+
+  /** Sets the first two rows of {@code texts} to a key and its row, which is empty if deleted. */
+  void decodeChange(int index, ValueVector texts) {
+    KeyEncoding.decode(bytes, keyOffsets[index], texts, 0);
+    KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), texts, 1);
+  }
+
   public Key getFirstKey() {
     return getKey(0);
   }

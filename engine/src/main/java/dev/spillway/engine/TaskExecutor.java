@@ -8,12 +8,15 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchReader;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
+import dev.spillway.engine.expression.JoinedTables;
 import dev.spillway.engine.json.ChangeDecoder;
 import dev.spillway.engine.json.JsonDecoder;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.EpochUnit;
 import dev.spillway.engine.plan.LengthBound;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
@@ -70,7 +73,14 @@ public final class TaskExecutor {
   private final int literalBytes;
   private final long vectorCount;
   private final int vectorCapacity;
-  private final int maxRowCount;
+  private final JoinedTables joinedTables;
+
+  /** The rows of a vector, unless joined rows are long. */
+  private final int rowLimit;
+
+  /** The bytes that a record's expressions compute for each byte of its joined rows. */
+  private final double joinedByteFactor;
+
   private final boolean callsUdf;
 
   // The origin of each decoded row, for its dead letters.
@@ -78,6 +88,7 @@ public final class TaskExecutor {
   private final int[] recordIndexByRow = new int[VECTOR_CAPACITY];
   private final long[] textByRow = new long[VECTOR_CAPACITY];
   private int rowCount;
+  private int maxRowCount;
   private int vectorTextBytes;
   private LongSupplier cpuNanos = () -> 0;
   private long rereadNanos;
@@ -110,13 +121,10 @@ public final class TaskExecutor {
         createColumnReaders(udfs, callsUdf ? null : compilerThread);
     columnReaders = readerByColumnCount.values().toArray(new ColumnReader[0]);
     columnReaderByView = new ColumnReader[plan.views().size()];
-    double rowBytes = 1;
-    for (ViewDefinition view : plan.views()) {
-      rowBytes += LengthBound.sumComputedBytes(view.listRecordExpressions(), 0, false);
-    }
+    double rowBytes = 1 + sumComputedBytes(plan, 0);
     // The last record of a vector can be two changes.
-    int rowLimit = changes == null ? vectorCapacity : vectorCapacity - 1;
-    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, rowLimit);
+    int usableCapacity = changes == null ? vectorCapacity : vectorCapacity - 1;
+    rowLimit = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, usableCapacity);
     views = new RecordAggregator[plan.views().size()];
     rowEncoders = new RowStreamEncoder[views.length];
     for (int index = 0; index < views.length; index++) {
@@ -128,10 +136,20 @@ public final class TaskExecutor {
       views[index] =
           view.unnest().isPresent()
               ? new UnnestAggregator(
-                  view, compiler, textByRow.length, maxRowCount, rowEncoders[index])
+                  view, compiler, textByRow.length, rowLimit, rowEncoders[index])
               : new ViewAggregator(view, compiler, vectorCapacity, rowEncoders[index]);
     }
     literalBytes = arena.getSize();
+    joinedTables = columnReaders[0].compiler.getJoinedTables();
+    joinedByteFactor = joinedTables.isEmpty() ? 0 : 2 + sumComputedBytes(plan, 1) - rowBytes;
+  }
+
+  private static double sumComputedBytes(TablePlan plan, int inputBytes) {
+    double byteCount = 0;
+    for (ViewDefinition view : plan.views()) {
+      byteCount += LengthBound.sumComputedBytes(view.listRecordExpressions(), inputBytes, false);
+    }
+    return byteCount;
   }
 
   private Map<Integer, ColumnReader> createColumnReaders(
@@ -203,8 +221,35 @@ public final class TaskExecutor {
     return oversizedViewIds;
   }
 
+  /**
+   * Lets the next task, whose input is {@code ranges}, join the tables of {@code source}. Returns
+   * false if that lacks a version. A task without this call finds the joined tables empty.
+   */
+  public boolean tryOpenJoinedTables(MirrorSource source, List<BatchRange> ranges) {
+    if (joinedTables.isEmpty() || ranges.isEmpty()) {
+      return true;
+    }
+    long versionMillis = Lookup.getRecordVersionMillis(ranges.getFirst().arrivalMillis());
+    for (BatchRange range : ranges) {
+      if (Lookup.getRecordVersionMillis(range.arrivalMillis()) != versionMillis) {
+        throw new IllegalArgumentException("the ranges of a task arrived in different seconds");
+      }
+    }
+    return joinedTables.tryOpenVersions(source, versionMillis);
+  }
+
   /** As {@link #execute}, but returns an empty buffer if the output exceeds {@code limits}. */
   public ByteBuffer tryExecute(List<BatchRange> ranges, TaskLimits limits) {
+    double joinedBytes = 1 + joinedByteFactor * (double) joinedTables.getMaxRowBytes();
+    maxRowCount = (int) Math.clamp(MAX_COMPUTED_BYTES / joinedBytes, 1, rowLimit);
+    try {
+      return computePartial(ranges, limits);
+    } finally {
+      joinedTables.closeVersions();
+    }
+  }
+
+  private ByteBuffer computePartial(List<BatchRange> ranges, TaskLimits limits) {
     TaskOutput output = new TaskOutput(plan, limits, rowEncoders);
     resetRowEncoders(ranges);
     getProgress().reset();

@@ -92,7 +92,7 @@ record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
       Lookup lookup = Lookup.fromCall(call);
       return lookup.tableName() + "[" + printAll(lookup.keys()) + "]";
     }
-    if (call.function() == ScalarFunction.ITEM && Lookup.isLookup(call.arguments().getFirst())) {
+    if (Lookup.isColumn(call)) {
       return print(call.arguments().getFirst())
           + "."
           + ((Literal) call.arguments().getLast()).value();

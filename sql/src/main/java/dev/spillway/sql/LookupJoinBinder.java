@@ -1,5 +1,6 @@
 package dev.spillway.sql;
 
+import org.jspecify.annotations.Nullable;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -26,11 +27,11 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSnapshot;
 
 /**
- * Binds {@code input [LEFT] JOIN table FOR SYSTEM_TIME AS OF window_time ON ...} to a {@link
+ * Binds {@code input [LEFT] JOIN table FOR SYSTEM_TIME AS OF time ON ...} to a {@link
  * Lookup}.
  */
 final class LookupJoinBinder {
-  static final String SYNTAX = "JOIN table FOR SYSTEM_TIME AS OF window_time AS alias ON ...";
+  static final String SYNTAX = "JOIN table FOR SYSTEM_TIME AS OF time AS alias ON ...";
 
   private final SqlJoin join;
   private final SqlSnapshot snapshot;
@@ -93,24 +94,21 @@ final class LookupJoinBinder {
       view.addFilter(Expressions.conjoin(terms));
       return createScope(row);
     }
-    return createScope(conditions.isEmpty() ? row : selectIf(Expressions.conjoin(terms), row));
+    return createScope(row, conditions.isEmpty() ? null : Expressions.conjoin(terms));
   }
 
   private void checkForm(ViewBuilder view) {
-    if (!view.hasAggregation()) {
-      throw new SqlException(
-          snapshot,
-          "a join before the aggregate is not supported; group by the key in a subquery that selects window_time, and then "
-              + SYNTAX);
-    }
     if ((join.getJoinType() != JoinType.INNER && join.getJoinType() != JoinType.LEFT)
         || join.getConditionType() != JoinConditionType.ON) {
       throw new SqlException(join, "expected [LEFT] " + SYNTAX);
     }
-    if (!binders
-        .apply(input)
-        .bindValue(snapshot.getPeriod())
-        .equals(WindowBinder.getWindowTime())) {
+    Expression time = binders.apply(input).bindValue(snapshot.getPeriod());
+    if (!view.hasAggregation() && time != Expression.Variable.ARRIVAL_TIME) {
+      throw new SqlException(
+          snapshot.getPeriod(),
+          "a join before the aggregate is AS OF the arrival time; name a column that is declared AS PROCTIME()");
+    }
+    if (view.hasAggregation() && !time.equals(WindowBinder.getWindowTime())) {
       throw new SqlException(
           snapshot.getPeriod(),
           "a join after the aggregate is AS OF window_time; add that to the GROUP BY and the SELECT of its input");
@@ -169,11 +167,19 @@ final class LookupJoinBinder {
     return value;
   }
 
-  /** Returns {@link #input} together with the columns of {@code row}. */
   private Scope createScope(Expression row) {
+    return createScope(row, null);
+  }
+
+  /**
+   * Returns {@link #input} together with the columns of {@code row}. With a {@code condition}, they
+   * are NULL unless that is true.
+   */
+  private Scope createScope(Expression row, @Nullable Expression condition) {
     List<NamedExpression> fields = new ArrayList<>();
     for (DataType.Field field : rowType.fields()) {
-      fields.add(new NamedExpression(field.name(), getColumn(row, List.of(field.name()))));
+      Expression value = getColumn(row, List.of(field.name()));
+      fields.add(new NamedExpression(field.name(), condition == null ? value : selectIf(condition, value)));
     }
     for (NamedExpression computed : table.computedColumns()) {
       Expression value =
@@ -183,7 +189,7 @@ final class LookupJoinBinder {
                   leaf instanceof Expression.ColumnReference column
                       ? getColumn(row, table.columns().get(column.index()).path())
                       : leaf);
-      fields.add(new NamedExpression(computed.name(), selectIf(isPresent(row), value)));
+      fields.add(new NamedExpression(computed.name(), selectIf(condition == null ? isPresent(row) : condition, value)));
     }
     if (join.getRight().getKind() != SqlKind.AS) {
       return input.join(table.name(), fields);

@@ -92,6 +92,7 @@ final class PlanExplainer {
                 index -> new ColumnReference(table.columns().get(index).type(), index))
             .toList();
     addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
+    Lookup.collect(view.listRecordExpressions()).forEach(lookup -> addLookup(lookup, "the arrival time"));
     view.unnest()
         .ifPresent(
             unnest -> {
@@ -153,10 +154,14 @@ final class PlanExplainer {
   }
 
   private void addLookup(Lookup lookup) {
+    addLookup(lookup, "window_time");
+  }
+
+  private void addLookup(Lookup lookup, String time) {
     addOperator(
         "LookupJoin",
-        "%s by [%s], as of window_time"
-            .formatted(lookup.tableName(), printer.printAll(lookup.keys())));
+        "%s by [%s], as of %s"
+            .formatted(lookup.tableName(), printer.printAll(lookup.keys()), time));
   }
 
   private void addTopK(TopK topK) {

@@ -140,7 +140,8 @@ final class ViewBuilder {
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
-    return view.window().hasRunningState() ? AggregateOrder.sortAggregates(table, view) : view;
+    ViewDefinition narrowed = JoinedColumns.narrowLookups(view);
+    return view.window().hasRunningState() ? AggregateOrder.sortAggregates(table, narrowed) : narrowed;
   }
 
   /** The terms without a join come first, so that only the groups that pass them are looked up. */

@@ -149,6 +149,13 @@ class DuckDbComparisonTest {
         "SELECT r.k, units FROM $groups r JOIN products $asOf p ON r.k = p.id LEFT JOIN stock $asOf s ON s.id = r.k AND s.title = p.title",
         "SELECT r.k, title FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY $bounds ORDER BY n DESC, k) AS position_ FROM $groups g) r JOIN products $asOf p ON r.k = p.id WHERE position_ <= 5",
         "SELECT r.k, title FROM $groups r JOIN products $asOf p ON r.k = p.id QUALIFY RANK() OVER (PARTITION BY $bounds ORDER BY n * rate DESC) <= 3",
+        "SELECT title, COUNT(*) AS n, SUM(k * rate) AS fee FROM $records r LEFT JOIN products $asOf p ON r.k = p.id $groupBy title",
+        "SELECT k, COUNT(*) AS n FROM $records r JOIN products $asOf p ON r.k = p.id $groupBy k",
+        "SELECT p.id, COUNT(*) AS n, MAX(UPPER(title)) AS loud FROM $records r LEFT JOIN products $asOf p ON r.k = p.id AND rate > 0.3 AND k > 1 $groupBy p.id",
+        "SELECT k, COUNT(*) AS n FROM $records r LEFT JOIN products $asOf p ON r.k = p.id WHERE p.id IS NULL OR rate < 0.5 $groupBy k",
+        "SELECT title, COUNT(DISTINCT parent_id) AS n FROM $records r LEFT JOIN products $asOf p ON p.id = r.k * 0.5 $groupBy title",
+        "SELECT q.title, COUNT(*) FILTER (WHERE p.rate > q.rate) AS n FROM $records r LEFT JOIN products $asOf p ON r.k = p.id AND p.title = 't1' LEFT JOIN products $asOf q ON q.id = p.parent_id $groupBy q.title",
+        "SELECT k, SUM(units) AS units FROM $records r JOIN products $asOf p ON r.k = p.id LEFT JOIN stock $asOf s ON s.id = r.k AND s.title = p.title $groupBy k",
       })
   void lookupJoinsMatchDuckDb(String query) throws SQLException, IOException {
     String products = "(id BIGINT PRIMARY KEY, title STRING, rate DECIMAL(4, 3), parent_id INT)";
@@ -158,7 +165,9 @@ class DuckDbComparisonTest {
             .replace(
                 "$groups",
                 "(SELECT window_start, window_end, window_time, k, COUNT(*) AS n FROM $windows $group, window_time, k)")
-            .replace("$asOf", "FOR SYSTEM_TIME AS OF r.window_time AS")
+            .replace("$records", "$windows")
+            .replace("$groupBy", "$group,")
+            .replace("$asOf", "FOR SYSTEM_TIME AS OF r.%s AS".formatted(query.contains("$records") ? "arrival" : "window_time"))
             .replace("$bounds", "window_start, window_end");
     Catalog catalog =
         Fixtures.applyScript(
@@ -196,14 +205,14 @@ class DuckDbComparisonTest {
           new LocalPipeline(
                   catalog.getTablePlan(catalog.tables().getFirst()),
                   LocalPipeline.encode(events),
-                  seed)
-              .addTable("products", productRows)
-              .addTable("stock", stockRows);
+                  Map.of("products", productRows, "stock", stockRows), seed);
 
       assertSameRows(
           pipeline.finishView(0),
           query
               .replace("$groups", "(SELECT k, COUNT(*) AS n FROM clicks GROUP BY k)")
+              .replace("$records", "clicks")
+              .replace("$groupBy", "GROUP BY")
               .replace("$asOf", "AS")
               .replace("PARTITION BY $bounds", ""),
           seed,

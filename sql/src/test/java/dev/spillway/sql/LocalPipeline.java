@@ -1,5 +1,8 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.mirror.MirrorSource;
+import dev.spillway.engine.mirror.HeapMirrors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -69,10 +72,16 @@ final class LocalPipeline {
   private final TablePlan plan;
   private final Random random;
   private final List<Combiner> nodes = new ArrayList<>();
-  private final Map<String, LocalTable> tablesByName = new HashMap<>();
+  private final Map<String, LocalTable> tablesByName;
 
   /** An element of {@code values} is null for a record without a value. */
   LocalPipeline(TablePlan sourcePlan, List<byte[]> values, long seed) {
+    this(sourcePlan, values, Map.of(), seed);
+  }
+
+  /** {@code tablesByName} has the keyed tables that the views join. */
+  LocalPipeline(TablePlan sourcePlan, List<byte[]> values, Map<String, LocalTable> tablesByName, long seed) {
+    this.tablesByName = tablesByName;
     WireWriter writer = new WireWriter();
     sourcePlan.writeTo(writer);
     plan = TablePlan.readFrom(new WireReader(writer.toBuffer()));
@@ -82,12 +91,14 @@ final class LocalPipeline {
     for (int count = 1 + random.nextInt(4); count > 0; count--) {
       nodes.add(new Combiner(plan));
     }
+    MirrorSource mirrors = loadMirrors();
     List<BatchRange> ranges = createRanges(values);
     Collections.shuffle(ranges, random);
     for (int start = 0; start < ranges.size(); ) {
       int end = Math.min(ranges.size(), start + 1 + random.nextInt(4));
-      ByteBuffer partial =
-          executors.get(random.nextInt(executors.size())).execute(ranges.subList(start, end));
+      TaskExecutor executor = executors.get(random.nextInt(executors.size()));
+      assertThat(executor.tryOpenJoinedTables(mirrors, ranges.subList(start, end))).isTrue();
+      ByteBuffer partial = executor.execute(ranges.subList(start, end));
       new PartialValidator(plan).validate(partial, Partials.readRecordCount(partial));
       nodes.get(random.nextInt(nodes.size())).add(partial);
       start = end;
@@ -104,9 +115,17 @@ final class LocalPipeline {
     return new LocalPipeline(Fixtures.planViews(query), encode(records), seed).finishView(0);
   }
 
-  LocalPipeline addTable(String name, LocalTable table) {
-    tablesByName.put(name, table);
-    return this;
+  private MirrorSource loadMirrors() {
+    HeapMirrors mirrors = new HeapMirrors();
+    for (ViewDefinition view : plan.views()) {
+      for (Lookup lookup : Lookup.collect(view.listRecordExpressions())) {
+        LocalTable table = Objects.requireNonNull(tablesByName.get(lookup.tableName()));
+        Projection.collect(view).stream()
+            .filter(projection -> projection.tableId() == lookup.tableId())
+            .forEach(projection -> table.loadMirror(projection, mirrors));
+      }
+    }
+    return mirrors;
   }
 
   /** Loads the joined rows of the stage at {@code stageIndex} into each of {@code mergers}. */

@@ -1,5 +1,14 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.mirror.MirrorStore;
+import dev.spillway.engine.mirror.MirrorResponse;
+import dev.spillway.engine.mirror.MirrorPosition;
+import dev.spillway.engine.mirror.MirrorFollower;
+import dev.spillway.engine.mirror.ChangeBlock;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.RowProjector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Combiner;
@@ -128,6 +137,20 @@ final class LocalTable {
         .flatMap(chunk -> new RowChunk(chunk).findChange(encoded).stream())
         .findFirst()
         .filter(row -> !row.isEmpty());
+  }
+
+  /** Lets {@code store} have the current rows, in each version. */
+  void loadMirror(Projection projection, MirrorStore store) {
+    RowProjector projector = new RowProjector(projection);
+    List<ChangeBlock> blocks =
+        segments.stream().flatMap(List::stream).map(chunk -> projector.projectChunk(chunk, 0)).toList();
+    var position = new MirrorPosition(0, Long.MAX_VALUE, MirrorPosition.NO_CHUNK);
+    var update = new MirrorResponse.Update(projection.name(), false, blocks, position);
+    try {
+      new MirrorFollower(store).applyResponse(new MirrorResponse(1, 0, List.of(), List.of(update)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   List<String> getDeadLetters() {

@@ -1,5 +1,9 @@
 package dev.spillway.sql;
 
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.Projection;
+import java.util.stream.Stream;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,8 +42,7 @@ class LookupJoinTest {
             new LocalPipeline(
                     catalog.getTablePlan(catalog.tables().getFirst()),
                     LocalPipeline.encode(List.of("{\"k\":1}", "{\"k\":2}")),
-                    0)
-                .addTable("products", products)
+                    Map.of("products", products), 0)
                 .finishView(1)
                 .rows())
         .map(row -> row.replace('"', '\''))
@@ -48,6 +51,84 @@ class LookupJoinTest {
                 + title.replace('x', 'y')
                 + "'}",
             "{'k':2,'w':null,'tag':null,'twice':null,'unit':null,'length_':null,'title':null}");
+  }
+
+  @Test
+  void columnsOfEachTypeAreJoinedBeforeTheAggregate() {
+    String columns =
+        "(day_ DATE, code STRING, ratio DOUBLE, huge DECIMAL(30, 2), small DECIMAL(4, 2), low BIGINT, ok BOOLEAN, at_ TIMESTAMP(3), size ROW<w INT>, tags ARRAY<STRING>, twice AS small * 2, PRIMARY KEY (day_, code) NOT ENFORCED)";
+    String keys = "ratio, huge, small, low, ok, at_, p.size.w, twice, tag_";
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            """
+            CREATE TABLE t %s;
+            CREATE VIEW v AS SELECT %s, COUNT(*) AS n FROM $windows e
+            LEFT JOIN t FOR SYSTEM_TIME AS OF e.arrival AS p ON p.code = e.s AND p.day_ = e.due
+            LEFT JOIN UNNEST(tags) AS u (tag_) ON TRUE $group, %s
+            """
+                .formatted(columns, keys, keys));
+    LocalTable table =
+        new LocalTable(columns)
+            .write(
+                "{'day_':'2027-01-02','code':'é\\n','ratio':-0.25,'huge':1234567890123456789012345.5,'small':-1.5,'low':-9223372036854775808,'ok':false,'at_':'2027-01-02T03:04:05.006Z','size':{'w':0},'tags':['a\\tb']}",
+                "{'day_':'2027-01-02','code':'x'}");
+
+    assertThat(
+            runView(
+                catalog,
+                Map.of("t", table),
+                "{'s':'\\u00e9\\n','due':'2027-01-02'}",
+                "{'s':'x','due':'2027-01-02'}",
+                "{'s':'x','due':'2027-01-03'}",
+                "{'s':'x'}"))
+        .containsExactlyInAnyOrder(
+            "{'ratio':-0.25,'huge':1234567890123456789012345.50,'small':-1.50,'low':-9223372036854775808,'ok':false,'at_':'2027-01-02T03:04:05.006Z','w':0,'twice':-3.00,'tag_':'a\\u0009b','n':1}",
+            "{'ratio':null,'huge':null,'small':null,'low':null,'ok':null,'at_':null,'w':null,'twice':null,'tag_':null,'n':3}");
+  }
+
+  /** A full vector of such rows would take 1.5 GiB. */
+  @Test
+  void eachElementOfARecordMayJoinALongRow() {
+    Catalog catalog =
+        deploy(
+            "SELECT SUM(CHAR_LENGTH(title)) AS length_ FROM $windows e CROSS JOIN UNNEST(sizes) AS u (id_) JOIN products FOR SYSTEM_TIME AS OF e.arrival AS p ON p.id = id_ $group");
+    LocalTable products =
+        new LocalTable(PRODUCTS).write("{'id':1,'title':'" + "x".repeat(3_000_000) + "'}");
+
+    assertThat(
+            runView(catalog, Map.of("products", products), "{'sizes':[" + "1,".repeat(520) + "2]}"))
+        .containsExactly("{'length_':" + 520 * 3_000_000 + "}");
+  }
+
+  @Test
+  void joinBeforeTheAggregateDependsOnlyOnTheColumnsThatItReads() {
+    Catalog catalog =
+        deploy(
+            "SELECT title, COUNT(*) AS n FROM $windows e JOIN products FOR SYSTEM_TIME AS OF e.arrival AS p ON k = id $group, title");
+    Catalog changed = Fixtures.applyScript(catalog, "CREATE OR REPLACE TABLE products " + PRODUCTS.replace("(id", "(note STRING, id"));
+
+    assertThat(changed.views()).isEqualTo(catalog.views());
+    assertThat(Projection.collect(changed.views().getLast()))
+        .singleElement()
+        .extracting(projection -> projection.rowType().toString())
+        .isEqualTo("ROW<title STRING>");
+    assertThat(Fixtures.PLANNER.explain(changed, "v")).contains("as of the arrival time");
+    assertThatThrownBy(() -> Fixtures.applyScript(changed, "DROP TABLE products"))
+        .hasMessageContaining("products is used by v");
+  }
+
+  /** Returns the rows of the last view. Single quotes stand for double quotes. */
+  private static List<String> runView(
+      Catalog catalog, Map<String, LocalTable> tables, String... events) {
+    TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
+    List<String> records = Stream.of(events).map(event -> event.replace('\'', '"')).toList();
+    return new LocalPipeline(plan, LocalPipeline.encode(records), tables, 0)
+            .finishView(plan.views().size() - 1)
+            .rows()
+            .stream()
+        .map(row -> row.replace('"', '\''))
+        .toList();
   }
 
   @ParameterizedTest
@@ -61,11 +142,11 @@ class LookupJoinTest {
       SELECT k $join id = id + 1 | has none for id
       SELECT k $join d = id | a DOUBLE cannot name a row
       SELECT k $join title = id | has none for id
-      SELECT k FROM counts r JOIN products p ON k = id | FOR SYSTEM_TIME AS OF window_time
+      SELECT k FROM counts r JOIN products p ON k = id | FOR SYSTEM_TIME AS OF time
       SELECT k FROM counts r RIGHT JOIN products FOR SYSTEM_TIME AS OF r.window_time AS p ON k = id | expected [LEFT] JOIN
       SELECT k FROM counts r JOIN products FOR SYSTEM_TIME AS OF r.window_end AS p ON k = id | is AS OF window_time
       SELECT k FROM counts r JOIN events FOR SYSTEM_TIME AS OF r.window_time AS p ON k = id | is no table with a PRIMARY KEY
-      SELECT k FROM events e JOIN products FOR SYSTEM_TIME AS OF e.arrival AS p ON k = id | a join before the aggregate
+      SELECT k FROM events e JOIN products FOR SYSTEM_TIME AS OF e.ts AS p ON k = id | is AS OF the arrival time
       """)
   void unsupportedJoinIsRefused(String query, String message) {
     assertThatThrownBy(() -> deploy(query.replace("$join", JOIN)))

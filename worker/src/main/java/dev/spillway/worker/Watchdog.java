@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.spillway.engine.plan.UdfLoader;
@@ -47,13 +48,15 @@ final class Watchdog implements TaskClock {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
   private final UdfLoader udfs;
+  private final MirrorSource mirrors;
 
   /** Time in blocking system calls, which the JVM does not count as waiting. */
   private final AtomicLong nativeWaitNanos = new AtomicLong();
 
   private volatile @Nullable WorkerSession session;
 
-  Watchdog(JarDownloader jars, boolean isTraining) {
+  Watchdog(JarDownloader jars, MirrorSource mirrors, boolean isTraining) {
+    this.mirrors = mirrors;
     udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask());
     threads.setThreadContentionMonitoringEnabled(true);
   }
@@ -69,6 +72,7 @@ final class Watchdog implements TaskClock {
     return new WorkerSession(
         hello,
         udfs,
+        mirrors,
         // The first class that a JVM generates takes tens of milliseconds.
         task -> Thread.ofPlatform().daemon().name("shape-compiler").start(task),
         this,

@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
@@ -47,7 +48,7 @@ public final class WorkerMain {
 
   private WorkerMain(List<String> nodes, boolean isTraining) {
     JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
-    watchdog = new Watchdog(new JarDownloader(cache, nodes, WorkerMain::connect), isTraining);
+    watchdog = new Watchdog(new JarDownloader(cache, nodes, WorkerMain::connect), new ExecutorMirrors(nodes, WorkerMain::connect, isTraining), isTraining);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {

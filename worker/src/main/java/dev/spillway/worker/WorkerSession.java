@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
@@ -50,6 +51,7 @@ public final class WorkerSession implements ConnectionListener {
 
   private final Hello hello;
   private final UdfLoader udfs;
+  private final MirrorSource mirrors;
   private final Executor compilerThread;
   private final TaskClock clock;
   private final WorkerLease lease;
@@ -100,12 +102,14 @@ public final class WorkerSession implements ConnectionListener {
   public WorkerSession(
       Hello hello,
       UdfLoader udfs,
+      MirrorSource mirrors,
       Executor compilerThread,
       TaskClock clock,
       WorkerLease lease,
       Connection router) {
     this.hello = hello;
     this.udfs = udfs;
+    this.mirrors = mirrors;
     this.compilerThread = compilerThread;
     this.clock = clock;
     this.lease = lease;
@@ -286,6 +290,10 @@ public final class WorkerSession implements ConnectionListener {
     TaskExecutor executor = plans.findExecutor(task.planId());
     if (executor == null) {
       throw new FormatException("task " + task.taskId() + " uses unknown plan " + task.planId());
+    }
+    if (!executor.tryOpenJoinedTables(mirrors, task.ranges())) {
+      send(new WorkerMessage.TaskDeferred(task.taskId()));
+      return;
     }
     if (task.isIsolated()) {
       send(new TaskStarted(task.taskId(), EvaluationProgress.NO_VIEW, EvaluationProgress.NO_CALL));

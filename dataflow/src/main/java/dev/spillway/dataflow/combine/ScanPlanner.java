@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
@@ -22,13 +23,15 @@ import java.util.stream.Stream;
 /**
  * Decides which views of a table share a scan. All do, until an expensive view makes a scan late.
  * Then the expensive views get scans of their own, so that they delay only themselves. Views of
- * different {@link UdfPool}s never share one.
+ * different {@link UdfPool}s never share one. Nor does a view that waits for a joined table share
+ * one with a view that does not.
  */
 final class ScanPlanner {
   /** Scans are shared again this long after the last late one. */
   private static final long SEPARATION_MILLIS = 5000;
 
   private final Clock clock;
+  private final LocalMirrors mirrors;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
 
   /** The slices with a record whose groups are too large for one scan of all views. */
@@ -42,7 +45,8 @@ final class ScanPlanner {
    */
   record Scan(TablePlan plan, Set<OutputId> outputIds, Set<OutputId> expensiveViewIds) {}
 
-  ScanPlanner(Clock clock) {
+  ScanPlanner(Clock clock, LocalMirrors mirrors) {
+    this.mirrors = mirrors;
     this.clock = clock;
   }
 
@@ -87,7 +91,13 @@ final class ScanPlanner {
     for (ViewDefinition view : slice.plan().views()) {
       List<Expression> calls = listExpensiveCalls(view);
       boolean canShare = !isSeparated && !(hasSeveralPools && view.callsUdf());
-      if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.getOutputId()))) {
+      List<String> missingMirrors = mirrors.listMissingMirrors(view, slice.startMillis());
+      if (!missingMirrors.isEmpty()) {
+        // For a view that is complete or dropped, the version may never exist again.
+        if (pendingIds.contains(view.getOutputId())) {
+          viewsByScanKey.computeIfAbsent(List.of(missingMirrors, calls), _ -> new ArrayList<>()).add(view);
+        }
+      } else if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.getOutputId()))) {
         sharedViews.add(view);
       } else if (pendingIds.contains(view.getOutputId())) {
         // Views with the same calls stay together, because an executor evaluates a call once.

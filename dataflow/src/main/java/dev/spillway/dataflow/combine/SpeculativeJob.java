@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
@@ -24,6 +26,7 @@ final class SpeculativeJob implements JobListener {
 
   private final TablePlan plan;
   private final long recordCount;
+  private final long versionMillis;
   private final Job job;
   private final List<ByteBuffer> partials = new ArrayList<>();
   private @Nullable Consumer<Optional<List<ByteBuffer>>> callback;
@@ -34,14 +37,16 @@ final class SpeculativeJob implements JobListener {
   SpeculativeJob(JobRunner runner, TablePlan plan, long deadlineMillis, InputChunk chunk) {
     this.plan = plan;
     recordCount = chunk.recordCount();
+    versionMillis = Lookup.getRecordVersionMillis(chunk.arrivalMillis());
     job = runner.openJob(plan, deadlineMillis, this);
     job.addChunk(chunk);
     job.close();
   }
 
-  /** Returns whether all of the batches have committed, and under the same views. */
+  /** Returns whether all of the batches have committed, under the same views and joined versions. */
   boolean matches(TablePlan committedPlan, InputChunk committedChunk) {
-    return committedChunk.recordCount() == recordCount && committedPlan.equals(plan);
+    return committedChunk.recordCount() == recordCount && committedPlan.equals(plan)
+ && (Lookup.getRecordVersionMillis(committedChunk.arrivalMillis()) == versionMillis || !Projection.occursIn(plan));
   }
 
   /** Calls {@code consumer} once, possibly at once, with all partials or, on failure, with none. */

@@ -79,7 +79,7 @@ public final class UnitCoordinator {
     dependencies =
         new UnitJob.Dependencies(
             context, runner, outbox, speculator, maxKeyCount, new HashMap<>(), this::divideJob);
-    scans = new ScanPlanner(context.clock());
+    scans = new ScanPlanner(context.clock(), context.mirrors());
   }
 
   /** Starts work on this node's own input as soon as it commits. */
@@ -122,7 +122,7 @@ public final class UnitCoordinator {
     }
     for (UnitJob job : openJobs) {
       Slice slice = job.getSlice();
-      if (!job.hasDeadLetters() && job.getScan().plan().equals(slice.plan())) {
+      if (!job.hasDeadLetters() && !job.isWaiting() && job.getScan().plan().equals(slice.plan())) {
         dependencies.speculator().startIfDue(slice, context.getTimeMillis(), chunkId, batches);
       }
     }
@@ -175,7 +175,7 @@ public final class UnitCoordinator {
             dependencies
                 .lastPartialMillisByTableId()
                 .getOrDefault(job.getSlice().tableId(), job.getCloseMillis()));
-    return context.getMonotonicMillis() - progressMillis < STALL_MILLIS;
+    return !job.isWaiting() && context.getMonotonicMillis() - progressMillis < STALL_MILLIS;
   }
 
   /**
@@ -265,6 +265,17 @@ public final class UnitCoordinator {
     Set<OutputId> pendingIds = slice.listPendingOutputIds();
     if (Collections.disjoint(scan.outputIds(), pendingIds)) {
       cancel(job);
+      return;
+    }
+    job.resumeIfReady();
+    List<OutputId> blockedIds = job.listViewsWithoutVersion();
+    if (!blockedIds.isEmpty() && (!job.isWaiting() || !pendingIds.containsAll(blockedIds))) {
+      // This host has lost a version. The other views of the scan must not wait for it.
+      cancel(job);
+      takeOverOutputs(job, scans.listScans(slice));
+      return;
+    }
+    if (job.isWaiting()) {
       return;
     }
     if (pendingIds.containsAll(scan.expensiveViewIds())

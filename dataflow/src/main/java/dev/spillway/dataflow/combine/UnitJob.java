@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
@@ -56,6 +58,7 @@ final class UnitJob implements JobListener {
   /** The outputs of the scan that no other job has taken over. */
   private final Set<OutputId> outputIds;
 
+  private final List<ViewDefinition> joiningViews;
   private final UnitTable table;
   private final Job job;
   private final ComputeQueue.Sequence tableWork;
@@ -85,6 +88,9 @@ final class UnitJob implements JobListener {
   private boolean isClosed;
   private boolean isFinished;
   private boolean isCancelled;
+
+  /** Whether it gives the router no input yet, because a joined table lacks its version. */
+  private boolean isWaiting;
 
   /** The merges that read this job's temporary file, once it is finished. */
   private final List<MergeTarget> spilledTargets = new ArrayList<>();
@@ -117,6 +123,7 @@ final class UnitJob implements JobListener {
     this.scan = scan;
     context = dependencies.context;
     outputIds = new HashSet<>(scan.outputIds());
+    joiningViews = scan.plan().views().stream().filter(view -> !Projection.collect(view).isEmpty()).toList();
     Map<OutputId, KeyGroups> keyGroupsByStateId = new HashMap<>();
     listStages()
         .forEach(
@@ -139,11 +146,15 @@ final class UnitJob implements JobListener {
     if (isRecovery) {
       endStep(Step.FAILOVER, findIngestNodeId());
     }
+    isWaiting = !listViewsWithoutVersion().isEmpty();
     job = dependencies.runner.openJob(scan.plan(), deadlineMillis, this);
   }
 
   /** Passes the unit's new chunks to the router. */
   void addNewChunks() {
+    if (isWaiting) {
+      return;
+    }
     List<InputChunk> chunks = unit.getChunks();
     while (nextChunkIndex < chunks.size()) {
       InputChunk chunk = chunks.get(nextChunkIndex);
@@ -160,7 +171,7 @@ final class UnitJob implements JobListener {
 
   /** Closes the job once its slice has closed. */
   void closeIfComplete() {
-    if (!isClosed && slice.isClosed()) {
+    if (!isClosed && !isWaiting && slice.isClosed()) {
       addNewChunks();
       isClosed = true;
       closeMillis = context.getMonotonicMillis();
@@ -169,6 +180,27 @@ final class UnitJob implements JobListener {
       }
       flushOrClose();
     }
+  }
+
+  /** Returns the views of the scan that join a table whose version this host lacks. */
+  List<OutputId> listViewsWithoutVersion() {
+    return joiningViews.stream()
+        .filter(view -> !context.mirrors().listMissingMirrors(view, slice.startMillis()).isEmpty())
+        .map(ViewDefinition::getOutputId)
+        .toList();
+  }
+
+  /** Starts a job that has waited, if this host has its versions now. */
+  void resumeIfReady() {
+    if (isWaiting && listViewsWithoutVersion().isEmpty()) {
+      isWaiting = false;
+      addNewChunks();
+      closeIfComplete();
+    }
+  }
+
+  boolean isWaiting() {
+    return isWaiting;
   }
 
   void cancel() {

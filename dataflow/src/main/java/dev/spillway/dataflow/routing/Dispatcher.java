@@ -126,6 +126,17 @@ final class Dispatcher {
     }
   }
 
+  /** Gives the executor's current task to another one, unless it has a further attempt. */
+  void deferAttempt(RemoteExecutor executor, long taskId) {
+    Task task = executor.getCurrentAttempt(taskId).task;
+    executor.deferAttempt(clock.getMonotonicNanos());
+    metrics.deferredTasks.inc();
+    if (--task.runningAttemptCount == 0) {
+      enqueue(task);
+    }
+    scheduleDispatch();
+  }
+
   /** Divides the task. One record gets a second attempt, with the limits of a large record. */
   private void handleDecline(Attempt attempt, TaskCompleted result, long nowNanos) {
     Task task = attempt.task;

@@ -87,6 +87,7 @@ final class ExecutorSupervisor {
       if (elapsedNanos > ROUTER_PAUSE_NANOS) {
         executor.discountPause(elapsedNanos - ArrivalRate.SAMPLE_NANOS, nowNanos);
       }
+      executor.deferrals.removeExpired(nowNanos);
       executor.isRetiring |= executor.isPlanRetryDue(nowNanos);
       if (executor.isRetiring) {
         executor.requestLease(0, nowNanos);
@@ -224,6 +225,7 @@ final class ExecutorSupervisor {
         }
         dispatcher.scheduleDispatch();
       }
+      case WorkerMessage.TaskDeferred(long taskId) -> dispatcher.deferAttempt(executor, taskId);
       case TaskFailed report -> {
         // Throws unless it names the executor's current task.
         var _ = executor.getCurrentAttempt(report.taskId());

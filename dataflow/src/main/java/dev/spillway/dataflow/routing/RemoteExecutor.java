@@ -43,6 +43,8 @@ final class RemoteExecutor {
 
   final Deque<RoutedPlan> loadingPlans = new ArrayDeque<>();
 
+  final Deferrals deferrals = new Deferrals();
+
   /** The pool whose functions it calls. It is {@link UdfPool#NONE} at first, and changes once. */
   UdfPool udfPool = UdfPool.NONE;
 
@@ -171,6 +173,7 @@ final class RemoteExecutor {
         && !isRetiring
         && loadingPlans.isEmpty()
         && readyPlans.contains(plan)
+        && !deferrals.isDeferred(plan)
         && !isBlocked()
         && !(role == ExecutorRole.BORROWED && plan.isSlow());
   }
@@ -236,7 +239,7 @@ final class RemoteExecutor {
   boolean isStalled(long nowNanos) {
     return isLoadingPlan()
         ? getBusyNanos(nowNanos) > PLAN_STALL_NANOS
-        : getOverrunNanos(nowNanos) > STALL_NANOS;
+        : getOverrunNanos(nowNanos) > STALL_NANOS || deferrals.isPersistent();
   }
 
   /** Returns whether even the executor's watchdog should have answered by now. */
@@ -363,6 +366,12 @@ final class RemoteExecutor {
         MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
         nowNanos);
     taskCpuNanos += result.times().costNanos();
+    restartTimers(nowNanos);
+  }
+
+  /** Removes the running attempt, which the executor has not computed. */
+  void deferAttempt(long nowNanos) {
+    deferrals.addPlan(attempts.removeFirst().task.tracker.plan, nowNanos);
     restartTimers(nowNanos);
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.runtime;
 
+import java.util.function.Supplier;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.transport.Scheduler;
 import java.util.HashMap;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
  * @param merge merge and encode all other outputs
  * @param state keep running state up to date, and finish its steps
  * @param background load running state, and compact its segments
+ * @param mirror starts the thread that projects the rows of joined tables
  */
 public record ComputeThreads(
     Scheduler combine,
@@ -29,7 +31,8 @@ public record ComputeThreads(
     Scheduler spill,
     List<Scheduler> merge,
     List<Scheduler> state,
-    List<Scheduler> background) {
+    List<Scheduler> background,
+ Supplier<Scheduler> mirror) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
@@ -43,7 +46,8 @@ public record ComputeThreads(
         threadFactory.apply("spill"),
         startPool("merge-", mergeCount, threadFactory),
         startPool("state-", mergeCount, threadFactory),
-        startPool("background-", mergeCount, threadFactory));
+        startPool("background-", mergeCount, threadFactory),
+ () -> threadFactory.apply("mirror-feed"));
   }
 
   private static List<Scheduler> startPool(

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.runtime;
 
+import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.dataflow.memory.NodeMemory;
 import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.ReplicatedLog;
@@ -19,6 +20,7 @@ public record NodeContext(
     ComputeQueue computeQueue,
     NodeMemory memory,
     TableReader tables,
+    LocalMirrors mirrors,
     DataflowMetrics metrics,
     int incarnation) {
 

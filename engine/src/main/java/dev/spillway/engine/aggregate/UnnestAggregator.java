@@ -195,7 +195,7 @@ public final class UnnestAggregator implements RecordAggregator {
   }
 
   private int getMaxRowCount(int record) {
-    long repeatedBytes = 1;
+    long repeatedBytes = 1 + recordCompiler.getJoinedTables().getMaxRowBytes();
     for (ValueVector source : repeatedTexts) {
       if (!source.isAbsent(record)) {
         repeatedBytes += ByteArena.getLength(source.values[record]);

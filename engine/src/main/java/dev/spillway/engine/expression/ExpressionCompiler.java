@@ -33,6 +33,7 @@ public final class ExpressionCompiler {
   private final Function<Expression, ValueVector> inputs;
 
   private final PatternMemory patternMemory;
+  private final JoinedTables joinedTables;
   private final CallIds callIds = new CallIds();
 
   /** Keyed by the id of a call and its {@link Demand}. */
@@ -63,6 +64,7 @@ public final class ExpressionCompiler {
         inputs,
         new EvaluationProgress(),
         new PatternMemory(maxCacheBytes),
+        new JoinedTables(),
         null);
   }
 
@@ -74,7 +76,9 @@ public final class ExpressionCompiler {
       Function<Expression, ValueVector> inputs,
       EvaluationProgress progress,
       PatternMemory patternMemory,
+      JoinedTables joinedTables,
       @Nullable RecordScope recordScope) {
+    this.joinedTables = joinedTables;
     this.patternMemory = patternMemory;
     this.recordScope = recordScope;
     this.progress = progress;
@@ -85,7 +89,12 @@ public final class ExpressionCompiler {
     this.inputs = inputs;
   }
 
-  /** Sets the rows of the joins that are compiled afterwards. */
+  /** Returns the joins of record expressions, with those of the siblings. */
+  public JoinedTables getJoinedTables() {
+    return joinedTables;
+  }
+
+  /** Sets the rows of the joins that are compiled afterwards, which are group expressions. */
   public void setJoinedRows(RowLookup rows) {
     joinedRows = rows;
   }
@@ -109,7 +118,15 @@ public final class ExpressionCompiler {
       Function<Expression, ValueVector> rowInputs,
       @Nullable RecordScope rowScope) {
     return new ExpressionCompiler(
-        arena, rowCapacity, epochUnit, udfs, rowInputs, progress, patternMemory, rowScope);
+        arena,
+        rowCapacity,
+        epochUnit,
+        udfs,
+        rowInputs,
+        progress,
+        patternMemory,
+        joinedTables,
+        rowScope);
   }
 
   /** Discards cached results. Call it whenever the input vectors change. */
@@ -216,6 +233,12 @@ public final class ExpressionCompiler {
 
   private RowFunction bindMeteredFunction(
       Expression.Call call, ValueVector[] arguments, ValueVector result) {
+    if (joinedRows == null && Lookup.isLookup(call)) {
+      return joinedTables.bindLookup(call, arguments, result);
+    }
+    if (joinedRows == null && Lookup.isColumn(call)) {
+      return JoinedTables.bindField(arguments, result);
+    }
     if (recordScope != null
         && call.function() == ScalarFunction.ITEM
         && arguments[0].type.kind() != TypeKind.ELEMENT_ROW) {

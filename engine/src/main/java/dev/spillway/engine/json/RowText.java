@@ -20,7 +20,7 @@ public final class RowText {
   private RowText() {}
 
   /** Appends the key that {@code row} of {@code keyVectors} holds, in which no value is absent. */
-  static void appendKey(ByteArena output, ValueVector[] keyVectors, int row) {
+  public static void appendKey(ByteArena output, ValueVector[] keyVectors, int row) {
     for (int index = 0; index < keyVectors.length; index++) {
       if (index > 0) {
         output.appendByte(',');

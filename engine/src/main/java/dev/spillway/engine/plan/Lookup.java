@@ -8,8 +8,9 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * A join with a keyed table after the aggregate: a call of {@link ScalarFunction#LOOKUP}. The
- * joined columns are members of its result, and an inner join is a filter on it.
+ * A join with a keyed table: a call of {@link ScalarFunction#LOOKUP}. The joined columns are
+ * members of its result, and an inner join is a filter on it. Only ITEM and IS_NULL take that
+ * result, because before the aggregate it is not JSON; see {@link Projection}.
  *
  * @param keys the values of the table's primary key, with the types of its columns
  */
@@ -21,7 +22,26 @@ public record Lookup(int tableId, String tableName, List<Expression> keys) {
    * second of its last millisecond. Those changes have usually been applied when the window closes.
    */
   public static long getVersionMillis(long windowEndMillis) {
-    return (Math.floorDiv(windowEndMillis - 1, SECOND_MILLIS) - 1) * SECOND_MILLIS;
+    return getRecordVersionMillis(windowEndMillis - 1);
+  }
+
+  /**
+   * Returns the time before which a record of {@code arrivalMillis} sees the changes of a table.
+   */
+  public static long getRecordVersionMillis(long arrivalMillis) {
+    return floorToVersion(arrivalMillis) - SECOND_MILLIS;
+  }
+
+  /** Returns the latest version that has no change from {@code timeMillis} on. */
+  public static long floorToVersion(long timeMillis) {
+    return timeMillis - Math.floorMod(timeMillis, SECOND_MILLIS);
+  }
+
+  /** Returns whether {@code expression} is a top-level column of a lookup. */
+  public static boolean isColumn(Expression expression) {
+    return expression instanceof Expression.Call call
+        && call.function() == ScalarFunction.ITEM
+        && isLookup(call.arguments().getFirst());
   }
 
   public static boolean isLookup(Expression expression) {

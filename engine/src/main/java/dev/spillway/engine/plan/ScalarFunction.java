@@ -186,7 +186,7 @@ public enum ScalarFunction {
   TUPLE,
   /**
    * (BIGINT literal id, STRING literal name, the values of a primary key...) to ELEMENT_ROW: the
-   * row of a keyed table, or NULL. It occurs only in group expressions; see {@link Lookup}.
+   * row of a keyed table, or NULL. See {@link Lookup}.
    */
   LOOKUP
 }

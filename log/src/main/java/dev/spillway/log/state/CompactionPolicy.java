@@ -74,6 +74,11 @@ final class CompactionPolicy {
     return List.copyOf(inputs);
   }
 
+  /** Returns the end of the latest inputs. */
+  long getNewStartMillis() {
+    return newStartMillis;
+  }
+
   private boolean canJoin(StateSegment segment, StateSegment neighbor, long byteCount) {
     return segment.keyGroups().equals(neighbor.keyGroups())
         && (byteCount + segment.getByteCount()) / segment.keyGroups().count() <= maxBytesPerGroup;

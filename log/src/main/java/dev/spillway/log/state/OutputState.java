@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.Lookup;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -331,8 +333,30 @@ final class OutputState {
   boolean joinsTable(IntPredicate isSelected) {
     return versions.values().stream()
         .flatMap(version -> version.view.stream())
-        .flatMap(view -> view.listLookups().stream())
+        .flatMap(view -> Stream.of(view.listRecordExpressions(), view.listGroupExpressions()))
+        .flatMap(roots -> Lookup.collect(roots).stream())
         .anyMatch(lookup -> isSelected.test(lookup.tableId()));
+  }
+
+  /** Returns the columns that its versions join before the aggregate. */
+  Stream<Projection> streamProjections() {
+    return versions.values().stream()
+        .flatMap(version -> version.view.stream())
+        .flatMap(view -> Projection.collect(view).stream());
+  }
+
+  /** Returns a time at or before the arrival of all input that its windows still retain. */
+  long getMinArrivalMillis() {
+    if (pendingWindows.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    PendingWindow first = pendingWindows.firstEntry().getValue();
+    return first
+        .streamIntervals()
+        .flatMap(interval -> interval.getSlices().stream())
+        .mapToLong(Slice::startMillis)
+        .min()
+        .orElse(first.endMillis());
   }
 
   /** Returns whether an unpublished window takes the input of a table at {@code timeMillis}. */

@@ -64,6 +64,10 @@ public record StateSegment(
         + chunksByGroup.stream().flatMap(List::stream).mapToLong(Chunk::length).sum();
   }
 
+  public List<Chunk> listChunks() {
+    return chunksByGroup.stream().flatMap(List::stream).toList();
+  }
+
   public Stream<Long> streamChunkIds() {
     return chunksByGroup.stream().flatMap(List::stream).map(Chunk::chunkId);
   }

@@ -33,6 +33,7 @@ public final class TableLog {
   private final CompactionPolicy policy = new CompactionPolicy(Long.MAX_VALUE);
   private @Nullable Compaction compaction;
   private long skippedRecordCount;
+  private long baseMillis;
 
   TableLog(OutputState output) {
     this.output = output;
@@ -52,6 +53,16 @@ public final class TableLog {
     return output.getPendingWindows().isEmpty()
         ? getAppliedMillis()
         : output.getPendingWindows().lastEntry().getValue().endMillis();
+  }
+
+  /** Returns the time from which each whole second is still a boundary between segments. */
+  public long getMinVersionMillis() {
+    return policy.getNewStartMillis();
+  }
+
+  /** Returns the time before which the segments may lack deletions, or 0. */
+  public long getBaseMillis() {
+    return baseMillis;
   }
 
   /** Returns the segments that start before {@code endMillis}, in time order. */
@@ -99,6 +110,9 @@ public final class TableLog {
    */
   void update(ChunkTable chunks, long minVersionMillis) {
     if (compaction != null && compaction.isComplete()) {
+      if (!hasEarlierChanges(compaction.getInputs())) {
+        baseMillis = compaction.endMillis();
+      }
       for (StateSegment input : compaction.getInputs()) {
         segments.remove(input.startMillis());
         input.streamChunkIds().forEach(chunks::release);
@@ -114,12 +128,15 @@ public final class TableLog {
 
   private Compaction createCompaction(List<StateSegment> inputs) {
     ViewDefinition view = output.getLatestVersion().getValue().view().orElseThrow();
-    boolean hasEarlierChanges = segments.firstKey() < inputs.getFirst().startMillis();
     return new Compaction(
         view,
         Compaction.Kind.MERGE,
         inputs,
-        StageGraph.forTableCompaction(view, hasEarlierChanges));
+        StageGraph.forTableCompaction(view, hasEarlierChanges(inputs)));
+  }
+
+  private boolean hasEarlierChanges(List<StateSegment> inputs) {
+    return segments.firstKey() < inputs.getFirst().startMillis();
   }
 
   /** Releases all chunks. The log must not be used afterwards. */
@@ -132,6 +149,7 @@ public final class TableLog {
     reader.readList(StateSegment::readFrom).forEach(this::addSegment);
     policy.restore(reader);
     skippedRecordCount = reader.readVarLong();
+    baseMillis = reader.readVarLong();
     if (reader.readBoolean()) {
       compaction = Compaction.readSpanAndProgress(reader, segments, this::createCompaction);
     }
@@ -140,7 +158,7 @@ public final class TableLog {
   void writeTo(WireWriter writer) {
     writer.writeList(segments.values(), StateSegment::writeTo);
     policy.writeTo(writer);
-    writer.writeVarLong(skippedRecordCount);
+    writer.writeVarLong(skippedRecordCount).writeVarLong(baseMillis);
     writer.writeOptional(findCompaction(), Compaction::writeSpanAndProgress);
   }
 }

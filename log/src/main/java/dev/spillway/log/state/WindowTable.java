@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -719,14 +720,22 @@ public final class WindowTable {
 
   /** Returns the earliest version of a keyed table that a window, also of a new view, can join. */
   private long getMinVersionMillis(int tableId, long nowMillis) {
-    long endMillis = nowMillis;
+    long minMillis = Lookup.getVersionMillis(nowMillis);
     for (OutputState view : joiningViews) {
-      long nextEndMillis = view.getWindowEnd(view.getNextWindowStart());
-      if (nextEndMillis < endMillis && view.joinsTable(id -> id == tableId)) {
-        endMillis = nextEndMillis;
+      long versionMillis =
+          Math.min(
+              Lookup.getVersionMillis(view.getWindowEnd(view.getNextWindowStart())),
+              Lookup.getRecordVersionMillis(view.getMinArrivalMillis()));
+      if (versionMillis < minMillis && view.joinsTable(id -> id == tableId)) {
+        minMillis = versionMillis;
       }
     }
-    return Lookup.getVersionMillis(endMillis);
+    return minMillis;
+  }
+
+  /** Returns the columns that views and their unpublished windows join before the aggregate. */
+  public List<Projection> listProjections() {
+    return joiningViews.stream().flatMap(OutputState::streamProjections).distinct().toList();
   }
 
   private boolean isDropped(OutputState tableOutput) {

@@ -1,5 +1,7 @@
 package dev.spillway.server.catalog;
 
+import dev.spillway.engine.mirror.MirrorRequest;
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.codec.FormatException;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.transport.Connection;
@@ -16,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves a connection of an executor or a launcher if its first message is a {@link JarRequest},
- * and otherwise passes it to the router. Main loop only.
+ * and otherwise passes it to the feed of joined tables or to the router. Main loop only.
  */
 public final class JarServer implements ConnectionListener {
   private static final Logger LOG = LoggerFactory.getLogger(JarServer.class);
@@ -24,10 +26,12 @@ public final class JarServer implements ConnectionListener {
   private final ReplicatedLog log;
   private final Connection connection;
   private final Supplier<ConnectionListener> routerAcceptor;
-  private @Nullable ConnectionListener router;
+  private final MirrorFeed mirrors;
+  private @Nullable ConnectionListener delegate;
 
   public JarServer(
-      ReplicatedLog log, Connection connection, Supplier<ConnectionListener> routerAcceptor) {
+      ReplicatedLog log, MirrorFeed mirrors, Connection connection, Supplier<ConnectionListener> routerAcceptor) {
+    this.mirrors = mirrors;
     this.log = log;
     this.connection = connection;
     this.routerAcceptor = routerAcceptor;
@@ -46,20 +50,20 @@ public final class JarServer implements ConnectionListener {
 
   @Override
   public void onMessage(ByteBuffer message) {
-    if (router == null && JarRequest.isJarRequest(message)) {
+    if (delegate == null && JarRequest.isJarRequest(message)) {
       sendChunk(message);
       return;
     }
-    if (router == null) {
-      router = routerAcceptor.get();
+    if (delegate == null) {
+      delegate = MirrorRequest.isMirrorRequest(message) ? mirrors.acceptFollower(connection) : routerAcceptor.get();
     }
-    router.onMessage(message);
+    delegate.onMessage(message);
   }
 
   @Override
   public void onClose() {
-    if (router != null) {
-      router.onClose();
+    if (delegate != null) {
+      delegate.onClose();
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.spillway.server.node;
 
+import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
@@ -90,9 +92,10 @@ public final class Node implements AutoCloseable {
     int nodeId = config.log().nodeId();
     StartupScripts scripts = new StartupScripts(config);
 
+    WorkerCommand executorCommand = config.process().createWorkerCommand();
     ResidentExecutors residents =
         new ResidentExecutors(
-            config.process().createWorkerCommand(),
+            executorCommand,
             config.listeners().advertised().internal(),
             config.router().residentCount());
     NettyTransport transport = addResource(createTransport());
@@ -134,6 +137,10 @@ public final class Node implements AutoCloseable {
         .join();
     log.start();
     new ResultArchiver(log, mainLoop, registry).start();
+    MirrorFeed mirrors = dataflow.getMirrorFeed();
+    executorCommand
+        .getMirrorKeeper()
+        .start(request -> CompletableFuture.completedFuture(request).thenComposeAsync(mirrors::pollLocally, mainLoop).join(), LOG::warn);
     transport.setTicketRedeemer(router::redeemTicket);
     WorkerKeyGate keyGate = new WorkerKeyGate(System::nanoTime, residents::isRunning);
     mainLoop.repeat(WorkerKeyGate.CHECK_INTERVAL_MILLIS, keyGate::checkConnections);
@@ -143,11 +150,11 @@ public final class Node implements AutoCloseable {
                 connection,
                 keyId,
                 new JarServer(
-                    log, connection, () -> router.acceptWorker(connection, keyId.identity()))),
+                    log, mirrors, connection, () -> router.acceptWorker(connection, keyId.identity()))),
         connection ->
             keyGate.acceptLauncher(
                 connection,
-                new JarServer(log, connection, () -> router.acceptLauncher(connection))));
+                new JarServer(log, mirrors, connection, () -> router.acceptLauncher(connection))));
     addResource(residents).start();
     addResource(() -> awaitShutdownStep(log::awaitFinishedUnits, mainLoop));
     addResource(() -> service.stopServing(DRAIN_TIMEOUT));

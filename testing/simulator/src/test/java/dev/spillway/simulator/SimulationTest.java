@@ -48,6 +48,11 @@ class SimulationTest {
   }
 
   @Test
+  void everyInvariantHoldsForJoinsBeforeTheAggregate() {
+    runSeeds(Scenario.FIRST_JOINED_EVENTS_SEED, 8);
+  }
+
+  @Test
   void everyInvariantHoldsForMaterializedViews() {
     runSeeds(Scenario.FIRST_ROW_STREAM_SEED, 8);
   }

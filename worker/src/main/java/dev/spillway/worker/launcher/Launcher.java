@@ -1,5 +1,7 @@
 package dev.spillway.worker.launcher;
 
+import dev.spillway.worker.table.RemoteFeed;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Address;
 import dev.spillway.worker.process.WorkerCommand;
@@ -78,9 +80,20 @@ public final class Launcher implements AutoCloseable {
   private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
     updateLiveNodes();
     updateLinks();
+    if (hasLocalWorkers && configuration.plans().stream().anyMatch(Projection::occursIn)) {
+      RemoteFeed feed = new RemoteFeed(this::listConnectedNodes, address -> command.connectAsLauncher(Address.parse(address)));
+      command.getMirrorKeeper().start(feed, LOG::warn);
+    }
     if (!configuration.plans().isEmpty() && hasLocalWorkers) {
       trainer.execute(() -> buildAotCache(configuration.plans(), node));
     }
+  }
+
+  private synchronized List<String> listConnectedNodes() {
+    return linksByNode.entrySet().stream()
+        .filter(link -> !link.getValue().getConfiguration().nodes().isEmpty())
+        .map(link -> link.getKey().toString())
+        .toList();
   }
 
   /** A paused or disconnected node still names itself, so only the newest membership counts. */

@@ -1,5 +1,7 @@
 package dev.spillway.worker.process;
 
+import dev.spillway.worker.table.MirrorKeeper;
+import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
@@ -60,6 +62,7 @@ public final class WorkerCommand {
 
   private final Path directory;
   private final JarCache jarCache;
+  private final MirrorKeeper mirrors;
   private final UnpackedFiles files = new UnpackedFiles();
   private final List<String> configuredJarHashes;
   private final List<String> javaOptions = new ArrayList<>();
@@ -81,6 +84,7 @@ public final class WorkerCommand {
     this.tlsCaFile = tlsCaFile;
     directory = Files.createDirectories(cacheDirectory.toAbsolutePath());
     jarCache = JarCache.createIn(cacheDirectory);
+    mirrors = new MirrorKeeper(directory);
     configuredJarHashes = jarCache.importJars(udfJars);
     javaOptions.addAll(JAVA_OPTIONS);
     javaOptions.add("-D" + JarCache.DIRECTORY_PROPERTY + "=" + jarCache.directory());
@@ -98,6 +102,11 @@ public final class WorkerCommand {
             "-XX:-DisplayVMOutput",
             "-XX:CompilerDirectivesFile="
                 + files.addFile(() -> BundledFiles.unpackCompilerDirectives(directory)));
+  }
+
+  /** Returns the keeper of the tables that these executors join. */
+  public MirrorKeeper getMirrorKeeper() {
+    return mirrors;
   }
 
   /** Returns the id in the keys and tickets of these executors. */
@@ -206,6 +215,7 @@ public final class WorkerCommand {
     List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
     nodes.forEach(node -> arguments.add(node.toString()));
     List<String> options = new ArrayList<>(compilerOptions);
+    options.add("-D" + ExecutorMirrors.DIRECTORY_PROPERTY + "=" + mirrors.getDirectory());
     runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
     Process process = createProcess(Map.of(), prefix, options, arguments).start();
     try {

@@ -38,6 +38,7 @@ public sealed interface WorkerMessage {
           new TaskFailed(reader.readVarLong(), reader.readBoolean(), reader.readString());
       case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
       case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean(), reader.readVarInt());
+      case TaskDeferred.TAG -> new TaskDeferred(reader.readVarLong());
       default -> throw new FormatException("unknown worker message tag " + tag);
     };
   }
@@ -124,6 +125,16 @@ public sealed interface WorkerMessage {
       header.writeVarLong(abortedStepCount);
       header.writeList(oversizedViewIds, (viewId, writer) -> writer.writeVarInt(viewId));
       return new ByteBuffer[] {header.toBuffer(), partial.slice()};
+    }
+  }
+
+  /** Returns a task and its credit, because the host lacks the version of a joined table. */
+  record TaskDeferred(long taskId) implements WorkerMessage {
+    private static final int TAG = 20;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarLong(taskId));
     }
   }
 

@@ -135,6 +135,9 @@ final class ExactResults implements Checker {
 
   private List<String> computeExpectedRows(PublishedWindows window, List<Event> events) {
     String name = window.outputName();
+    if (name.startsWith(Schema.SURCHARGED_PREFIX)) {
+      return Schema.computeExpectedRows(name, listSurchargedEvents(window));
+    }
     IntFunction<Optional<Long>> findPrice =
         product -> prices.findJoinedAmount(product, window.getEndMillis());
     List<String> rows =
@@ -158,6 +161,23 @@ final class ExactResults implements Checker {
                         + findPrice.apply(Integer.parseInt(row.split("[:,]", -1)[1])).orElse(null)
                         + "}"))
         .toList();
+  }
+
+  /** Each event joins the prices of its own second, as a window that ends with that does. */
+  private List<Event> listSurchargedEvents(PublishedWindows window) {
+    boolean isInner = window.outputName().startsWith(Schema.SURCHARGED_LISTED_PREFIX);
+    long startMillis = window.getWindowStart(window.startMillis());
+    List<Event> surcharged = new ArrayList<>();
+    for (long millis : batchesByArrival.subMap(startMillis, window.getEndMillis()).keySet()) {
+      for (Event event : listEvents(Schema.TABLE_ID, millis, millis + 1)) {
+        Optional<Long> price = prices.findJoinedAmount(event.product(), millis + 1);
+        if (price.isPresent() || !isInner) {
+          surcharged.add(
+              new Event(event.product(), event.amount() + price.orElse(0L), event.isMalformed()));
+        }
+      }
+    }
+    return surcharged;
   }
 
   /** Returns the view and the event's amount of each dead letter that names a view. */

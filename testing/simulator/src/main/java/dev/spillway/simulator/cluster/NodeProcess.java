@@ -1,5 +1,7 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.dataflow.table.MirrorFeed;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
@@ -54,6 +56,7 @@ public final class NodeProcess {
   private final PrometheusRegistry registry = new PrometheusRegistry();
   private CompletableFuture<Void> nextPublication = new CompletableFuture<>();
   private final SimulatedResidents residents;
+  private MirrorSource mirrors = MirrorSource.NONE;
 
   /** It has no random faults, because a damaged file of a merge stops the node. */
   private final SimulatedDisk spillDisk = new SimulatedDisk(new SplittableRandom(0));
@@ -119,6 +122,15 @@ public final class NodeProcess {
     return dataflow.getTableReader();
   }
 
+  MirrorFeed getMirrorFeed() {
+    return dataflow.getMirrorFeed();
+  }
+
+  /** Returns the mirrors of the resident executors. */
+  MirrorSource getMirrors() {
+    return mirrors;
+  }
+
   public WindowTimeline getTimeline() {
     return dataflow.getTimeline();
   }
@@ -163,6 +175,7 @@ public final class NodeProcess {
             throw new UncheckedIOException(e);
           }
           workerHosts.addNode(this);
+          mirrors = SimulatedMirrors.startInNode(world, this);
           residents.startMissingExecutors();
           if (workerHosts.getSharedHosts().isEmpty()) {
             startLauncher(null);

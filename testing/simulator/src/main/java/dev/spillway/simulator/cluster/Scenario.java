@@ -48,6 +48,9 @@ public record Scenario(
   /** The seeds from this one on have a keyed table, and run long enough to compact it. */
   public static final long FIRST_KEYED_TABLE_SEED = 5_000_000_000_000L;
 
+  /** The seeds from this one on join that table before the aggregate. */
+  public static final long FIRST_JOINED_EVENTS_SEED = 5_500_000_000_000L;
+
   /** The seeds from this one on have materialized views without an aggregate. */
   public static final long FIRST_ROW_STREAM_SEED = 20_000_000_000_000L;
 
@@ -241,7 +244,7 @@ public record Scenario(
       return Schema.ROW_STREAMS;
     }
     if (seed >= FIRST_KEYED_TABLE_SEED) {
-      return Schema.KEYED_TABLE;
+      return seed >= FIRST_JOINED_EVENTS_SEED ? Schema.JOINED_EVENTS : Schema.KEYED_TABLE;
     }
     if (seed >= FIRST_VALUE_AGGREGATE_SEED) {
       return Schema.VALUE_AGGREGATES;

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
@@ -141,6 +142,47 @@ public final class Schema {
       QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY total DESC) <= 3;
       """;
 
+  /**
+   * A view whose name starts with this adds to each event's amount the price that the event joins.
+   */
+  public static final String SURCHARGED_PREFIX = "surcharged_";
+
+  /** Such a view with this prefix has only the events that join a price. */
+  public static final String SURCHARGED_LISTED_PREFIX = "surcharged_listed_";
+
+  private static final String CREATE_EVENT_JOINS =
+      """
+      CREATE VIEW surcharged_events AS
+      SELECT e.arrival_time, e.product, e.amount + COALESCE(p.amount, 0) AS amount FROM events AS e
+      LEFT JOIN prices FOR SYSTEM_TIME AS OF e.arrival_time AS p ON e.product = p.product;
+
+      CREATE VIEW surcharged_by_product AS
+      SELECT product, COUNT(*) AS event_count, SUM(amount) AS total
+      FROM TABLE(TUMBLE(TABLE surcharged_events, DESCRIPTOR(arrival_time), INTERVAL '1.5' SECOND))
+      GROUP BY window_start, window_end, product;
+
+      CREATE VIEW surcharged_listed_top_products AS
+      SELECT q.product, COUNT(*) AS event_count, SUM(e.amount + q.amount) AS total
+      FROM TABLE(HOP(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '1' SECOND, INTERVAL '3' SECOND)) AS e
+      JOIN prices FOR SYSTEM_TIME AS OF e.arrival_time AS p ON e.product = p.product
+      JOIN prices FOR SYSTEM_TIME AS OF e.arrival_time AS q ON q.product = p.product
+      GROUP BY window_start, window_end, q.product
+      QUALIFY ROW_NUMBER() OVER (
+        PARTITION BY window_start, window_end ORDER BY SUM(e.amount + q.amount) DESC) <= 3;
+      """;
+
+  /** The rows stay the same, but hosts need a mirror of other columns until the view is dropped. */
+  private static final String CHANGE_EVENT_JOINS =
+      """
+      ALTER TABLE prices ADD note STRING;
+
+      CREATE OR REPLACE VIEW temporary_view AS
+      SELECT e.product, COUNT(*) AS event_count, SUM(e.amount) + COUNT(p.note) AS total
+      FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival_time), INTERVAL '0.3' SECOND)) AS e
+      LEFT JOIN prices FOR SYSTEM_TIME AS OF e.arrival_time AS p ON e.product = p.product
+      GROUP BY window_start, window_end, e.product;
+      """;
+
   private static final String CREATE_FUNCTION =
       "CREATE FUNCTION is_valid AS 'dev.spillway.simulator.cluster.UnreliableFunction.check';";
 
@@ -221,6 +263,10 @@ public final class Schema {
   public static final Schema KEYED_TABLE =
       new Schema(SCRIPT + CREATE_KEYED_TABLE + CREATE_JOINS, "ALTER TABLE prices ADD note STRING;");
 
+  /** {@link #BASIC} and views that join {@code prices} before their aggregate. */
+  public static final Schema JOINED_EVENTS =
+      new Schema(SCRIPT + CREATE_KEYED_TABLE + CREATE_EVENT_JOINS, CHANGE_EVENT_JOINS);
+
   /** {@link #BASIC} and the {@link StreamViews}. */
   public static final Schema ROW_STREAMS =
       new Schema(SCRIPT + CREATE_FUNCTION + StreamViews.SCRIPT, StreamViews.CHANGES);
@@ -258,6 +304,10 @@ public final class Schema {
 
   public boolean isKeyed(int tableId) {
     return getCatalog().findTable(tableId).filter(TableDefinition::isKeyed).isPresent();
+  }
+
+  boolean joinsBeforeAggregate() {
+    return getCatalog().views().stream().anyMatch(view -> !Projection.collect(view).isEmpty());
   }
 
   /** Returns the id of the table whose input is in {@code windows}. */

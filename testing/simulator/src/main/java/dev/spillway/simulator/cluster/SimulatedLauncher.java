@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedConnection;
@@ -25,6 +26,7 @@ final class SimulatedLauncher implements ConnectionListener {
   private final WorkerHosts hosts;
   private final SimulatedProcess process;
   private final Connection router;
+  private final MirrorSource mirrors;
   private final int slotCount;
 
   /** Null if each worker gets a host of its own. */
@@ -49,6 +51,7 @@ final class SimulatedLauncher implements ConnectionListener {
     this.sharedHost = sharedHost;
     this.process = process;
     this.router = router;
+    mirrors = SimulatedMirrors.startInLauncher(world, process, hosts.getNodes());
     slotCount = world.scenario().workers().slotsPerNode();
     coreCount =
         sharedHost != null
@@ -102,7 +105,7 @@ final class SimulatedLauncher implements ConnectionListener {
       return;
     }
     SimulatedProcess worker =
-        hosts.startWorker(node, workerId, sharedHost == null ? new Host() : sharedHost);
+        hosts.startWorker(node, workerId, sharedHost == null ? new Host() : sharedHost, mirrors);
     workers.put(workerId, worker);
     worker.addExitListener(
         _ -> {

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.SimulatedConnection;
@@ -45,6 +46,7 @@ final class SimulatedWorker {
   private final SimulatedProcess process;
   private final SimulatedScheduler thread;
   private final long workerId;
+  private final MirrorSource mirrors;
   private final Supplier<ExecutorDefect> defect;
   private final boolean startsCold;
   private final WorkerLease lease = new WorkerLease();
@@ -59,11 +61,13 @@ final class SimulatedWorker {
       World world,
       SimulatedProcess process,
       long workerId,
+      MirrorSource mirrors,
       Supplier<ExecutorDefect> defect,
       boolean startsCold) {
     this.world = world;
     this.process = process;
     this.workerId = workerId;
+    this.mirrors = mirrors;
     this.defect = defect;
     this.startsCold = startsCold;
     thread = process.createScheduler(world.scenario().workers().messageDelay());
@@ -127,7 +131,7 @@ final class SimulatedWorker {
       this.role = role;
       UdfLoader udfs = _ -> SimulatedWorker.class.getClassLoader();
       session =
-          new WorkerSession(new Hello(workerId, role), udfs, Runnable::run, this, lease, router);
+          new WorkerSession(new Hello(workerId, role), udfs, mirrors, Runnable::run, this, lease, router);
       session.start();
       if (role != ExecutorRole.BORROWED) {
         lease.setOwner(router);

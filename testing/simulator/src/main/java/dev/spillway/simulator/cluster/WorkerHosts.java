@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.worker.protocol.ExecutorRole;
@@ -33,6 +34,11 @@ public final class WorkerHosts {
     return processes.stream().filter(process -> process.getHost().equals(host)).toList();
   }
 
+  /** Returns a view of the running nodes. */
+  List<NodeProcess> getNodes() {
+    return Collections.unmodifiableList(nodes);
+  }
+
   /** Lets later workers offer themselves to {@code node}. */
   void addNode(NodeProcess node) {
     nodes.add(node);
@@ -40,7 +46,7 @@ public final class WorkerHosts {
   }
 
   /** Returns a process that dials {@code node} after its start delay, unless it has exited. */
-  SimulatedProcess startWorker(NodeProcess node, long workerId, Host host) {
+  SimulatedProcess startWorker(NodeProcess node, long workerId, Host host, MirrorSource mirrors) {
     boolean isResident = host.equals(node.getProcess().getHost());
     SimulatedProcess process = world.createProcess("worker " + workerId, host);
     processes.add(process);
@@ -49,7 +55,7 @@ public final class WorkerHosts {
     Supplier<ExecutorDefect> defect =
         isResident ? node::getExecutorDefect : () -> ExecutorDefect.NONE;
     SimulatedWorker worker =
-        new SimulatedWorker(world, process, workerId, defect, sharedHosts.contains(host));
+        new SimulatedWorker(world, process, workerId, mirrors, defect, sharedHosts.contains(host));
     Runnable dial =
         () -> {
           worker.dial(node, isResident ? ExecutorRole.RESIDENT : ExecutorRole.OWNED);

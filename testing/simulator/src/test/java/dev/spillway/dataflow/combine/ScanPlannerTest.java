@@ -47,7 +47,7 @@ class ScanPlannerTest {
         .filter(view -> pending.contains(view.name()))
         .forEach(view -> Slices.addPendingWindow(slice, view));
 
-    List<ScanPlanner.Scan> scans = new ScanPlanner(Clock.SYSTEM).listScans(slice);
+    List<ScanPlanner.Scan> scans = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice);
 
     assertThat(scans).hasSize(1);
     assertThat(scans.getFirst().plan().views())
@@ -76,7 +76,7 @@ class ScanPlannerTest {
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
-    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM);
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of());
 
     planner.separate(slice.tableId());
 
@@ -102,7 +102,7 @@ class ScanPlannerTest {
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
 
-    assertThat(new ScanPlanner(Clock.SYSTEM).listScans(slice))
+    assertThat(new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice))
         .map(scan -> scan.plan().views().stream().map(ViewDefinition::name).toList())
         .containsExactly(List.of("one_a", "two_a"), List.of("one_b", "two_b"), List.of("cheap"));
   }
@@ -118,7 +118,7 @@ class ScanPlannerTest {
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
-    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM);
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of());
     Set<OutputId> outputIds = planner.listScans(slice).getFirst().outputIds();
 
     List<Integer> scanCounts = new ArrayList<>();

@@ -43,6 +43,10 @@ class KeyedTableIT {
           GROUP BY window_start, window_end, window_time, id)) AS r
       LEFT JOIN products FOR SYSTEM_TIME AS OF r.window_time AS p ON r.id = p.id
       WHERE r.row_num <= 100;
+      CREATE VIEW titled_clicks AS SELECT c.id, p.title
+      FROM TABLE(TUMBLE(TABLE clicks, DESCRIPTOR(arrival), INTERVAL '1' SECOND)) AS c
+      LEFT JOIN products FOR SYSTEM_TIME AS OF c.arrival AS p ON c.id = p.id
+      GROUP BY window_start, window_end, c.id, p.title;
       """;
   private static final int KEY_COUNT = 20;
 
@@ -60,20 +64,15 @@ class KeyedTableIT {
   void rowsAndJoinsSurviveAKillARestartAndARestore() throws Exception {
     Path backup = directory.resolve("backup");
     try (LocalCluster cluster = defineCluster("original").withSql(SCRIPT).start()) {
-
-      post(
-          cluster,
-          "clicks/events",
-          IntStream.range(0, KEY_COUNT)
-              .mapToObj("{\"id\":%d}\n"::formatted)
-              .collect(Collectors.joining()));
       // Each read waits for a window, so the restart finds compacted segments.
       changeRowsOverKafka(cluster, 30);
       cluster.getNode(0).kill();
       changeRowsOverKafka(cluster, 5);
       cluster.killAll();
       cluster.resume();
-      checkJoinedTitles(cluster);
+      clickEachProduct(cluster);
+      checkJoinedTitles(cluster, "bestsellers");
+      checkJoinedTitles(cluster, "titled_clicks");
       changeRowsOverHttp(cluster);
       applyDebeziumEvents(cluster);
       runCommand("backup", backup.toString(), "--url=" + cluster.getHttpUri(1));
@@ -95,7 +94,7 @@ class KeyedTableIT {
       assertThat(runCommand("row", "products", "id=1", "--url=" + cluster.getHttpUri(1)))
           .contains("{\"id\":1,\"title\":null,\"price\":1.50}");
       cluster.executeSql(
-          0, "DROP VIEW bestsellers; DROP TABLE clicks; DROP TABLE products; DROP TABLE stock");
+          0, "DROP VIEW bestsellers; DROP VIEW titled_clicks; DROP TABLE clicks; DROP TABLE products; DROP TABLE stock");
       cluster.executeSql(0, SCRIPT);
       expectedRows.clear();
       checkAllRows(cluster);
@@ -136,19 +135,29 @@ class KeyedTableIT {
             title);
         expectedRows.put(id, row);
         checkRow(cluster, 1, id);
+        clickEachProduct(cluster);
       }
     }
   }
 
+  private static void clickEachProduct(LocalCluster cluster) {
+    post(
+        cluster,
+        "clicks/events",
+        IntStream.range(0, KEY_COUNT)
+            .mapToObj("{\"id\":%d}\n"::formatted)
+            .collect(Collectors.joining()));
+  }
+
   /** Each window has the titles of one second before its last second. */
-  private void checkJoinedTitles(LocalCluster cluster) {
+  private void checkJoinedTitles(LocalCluster cluster, String view) {
     Instant now = Instant.now();
     JsonNode windows =
         await()
             .atMost(LocalCluster.TIMEOUT)
             .ignoreExceptionsInstanceOf(IOException.class)
             .until(
-                () -> cluster.getAllWindows(1, "bestsellers"),
+                () -> cluster.getAllWindows(1, view),
                 page -> Instant.parse(page.path("published_to").asText()).isAfter(now))
             .path("windows");
     assertThat(windows.findValuesAsText("title")).contains("change 1", "null");
@@ -217,7 +226,7 @@ class KeyedTableIT {
     HttpResponse<String> response =
         cluster.sendWithRetries(
             cluster
-                .createRequest(0, "/v1/tables/" + path)
+                .createRequest(1, "/v1/tables/" + path)
                 .header("Idempotency-Key", UUID.randomUUID().toString())
                 .POST(HttpRequest.BodyPublishers.ofString(body)));
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);

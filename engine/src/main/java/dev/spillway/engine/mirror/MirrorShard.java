@@ -1,0 +1,170 @@
+package dev.spillway.engine.mirror;
+
+import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.Bytes;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * Reads one shard of a mirror: a hash table in one buffer, which a {@link ShardWriter} in another
+ * process may be changing. Thread-safe.
+ *
+ * <p>The buffer has a header, the slots, and then the entries. An <em>entry</em> is one change of a
+ * key, with the first second whose version includes it, and a link to the key's previous entry. A
+ * slot has 32 bits of the key's hash above the offset of its latest entry. Entries are only
+ * appended, and a slot changes with one aligned store, so a reader sees no partial change.
+ *
+ * <p>For example, key 7 has entries for the seconds 12, 9 and 3. The version of second 10 skips the
+ * first and reads the second, whatever the writer adds meanwhile.
+ */
+public final class MirrorShard {
+  /** A full shard is copied into a larger buffer. More shards make each such pause shorter. */
+  public static final int COUNT = 16;
+
+  // The header.
+  static final int COMPLETE_MILLIS_OFFSET = 0;
+  static final int MIN_VERSION_MILLIS_OFFSET = 8;
+  static final int SLOT_COUNT_OFFSET = 16;
+  static final int MAX_ROW_BYTES_OFFSET = 20;
+  static final int IS_RETIRED_OFFSET = 24;
+  static final int HEADER_BYTES = 64;
+
+  // An entry, which continues with its key and its row.
+  static final int PREVIOUS_OFFSET = 0;
+  static final int SECOND_OFFSET = 4;
+  static final int KEY_LENGTH_OFFSET = 8;
+  static final int ROW_LENGTH_OFFSET = 12;
+  static final int ENTRY_HEADER_BYTES = 16;
+
+  /** The row length of a deletion. */
+  static final int DELETED = -1;
+
+  /** The offset of no entry, and the value of an empty slot. */
+  static final int NONE = 0;
+
+  final ByteBuffer buffer;
+  final int slotCount;
+
+  /** {@code content} has a complete header. */
+  public MirrorShard(ByteBuffer content) {
+    buffer = content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
+    slotCount = buffer.getInt(SLOT_COUNT_OFFSET);
+  }
+
+  /** {@code key} is a slice of {@code bytes}. */
+  static long computeHash(byte[] bytes, long key) {
+    return Bytes.computeHash(bytes, ByteArena.getOffset(key), ByteArena.getLength(key), 0);
+  }
+
+  static int getShardIndex(long hash) {
+    return (int) hash & (COUNT - 1);
+  }
+
+  /** Returns whether it has been replaced or deleted, so that it gets no later version. */
+  public boolean isRetired() {
+    return buffer.getInt(IS_RETIRED_OFFSET) != 0;
+  }
+
+  /** Returns whether it has the version. If so, it keeps it for the life of its buffer. */
+  boolean hasVersion(long versionMillis) {
+    boolean isComplete = versionMillis <= buffer.getLong(COMPLETE_MILLIS_OFFSET);
+    VarHandle.acquireFence();
+    return isComplete && versionMillis >= buffer.getLong(MIN_VERSION_MILLIS_OFFSET);
+  }
+
+  int getMaxRowBytes() {
+    return buffer.getInt(MAX_ROW_BYTES_OFFSET);
+  }
+
+  /** Returns the offset of the first slot that a key with these upper bits of its hash can have. */
+  int getFirstSlot(int hashBits) {
+    return HEADER_BYTES + Long.BYTES * (int) ((Integer.toUnsignedLong(hashBits) * slotCount) >>> 32);
+  }
+
+  int getNextSlot(int slot) {
+    return slot + Long.BYTES == getEntryStart() ? HEADER_BYTES : slot + Long.BYTES;
+  }
+
+  int getEntryStart() {
+    return HEADER_BYTES + Long.BYTES * slotCount;
+  }
+
+  /** Returns the offset of the key's slot or, complemented, that of the empty slot for it. */
+  int findSlot(byte[] bytes, long key, long hash) {
+    int hashBits = (int) (hash >>> 32);
+    for (int slot = getFirstSlot(hashBits); ; slot = getNextSlot(slot)) {
+      long value = buffer.getLong(slot);
+      VarHandle.acquireFence();
+      if (value == NONE) {
+        return ~slot;
+      }
+      if ((int) (value >>> 32) == hashBits && hasKey((int) value, bytes, key)) {
+        return slot;
+      }
+    }
+  }
+
+  private boolean hasKey(int entry, byte[] bytes, long key) {
+    int length = ByteArena.getLength(key);
+    if (getKeyLength(entry) != length) {
+      return false;
+    }
+    long difference = 0;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = buffer.getLong(entry + ENTRY_HEADER_BYTES + index);
+      difference |=
+          (word ^ Bytes.getWord(bytes, ByteArena.getOffset(key) + index))
+              & Bytes.getMask(length - index);
+    }
+    return difference == 0;
+  }
+
+  /** Returns the latest entry of {@code slot} up to {@code second}, or {@link #NONE}. */
+  int findEntry(int slot, long second) {
+    int entry = (int) buffer.getLong(slot);
+    VarHandle.acquireFence();
+    while (entry != NONE && getSecond(entry) > second) {
+      entry = getPrevious(entry);
+    }
+    return entry;
+  }
+
+  /** Appends the key's row in the version of {@code second}, and returns its slice or -1. */
+  long copyRow(byte[] bytes, long key, long hash, long second, ByteArena output) {
+    int slot = findSlot(bytes, key, hash);
+    int entry = slot < 0 ? NONE : findEntry(slot, second);
+    int length = entry == NONE ? DELETED : getRowLength(entry);
+    if (length == DELETED) {
+      return -1;
+    }
+    int rowStart = entry + ENTRY_HEADER_BYTES + ByteArena.getLength(key);
+    byte[] target = output.reserve(length);
+    int offset = output.getSize();
+    for (int index = 0; index < length; index += Long.BYTES) {
+      Bytes.setWord(target, offset + index, buffer.getLong(rowStart + index));
+    }
+    output.setSize(offset + length);
+    return ByteArena.createSlice(offset, length);
+  }
+
+  int getPrevious(int entry) {
+    return buffer.getInt(entry + PREVIOUS_OFFSET);
+  }
+
+  long getSecond(int entry) {
+    return Integer.toUnsignedLong(buffer.getInt(entry + SECOND_OFFSET));
+  }
+
+  int getKeyLength(int entry) {
+    return buffer.getInt(entry + KEY_LENGTH_OFFSET);
+  }
+
+  int getRowLength(int entry) {
+    return buffer.getInt(entry + ROW_LENGTH_OFFSET);
+  }
+
+  int getEntryBytes(int entry) {
+    return ENTRY_HEADER_BYTES + getKeyLength(entry) + Math.max(0, getRowLength(entry));
+  }
+}

@@ -1,0 +1,78 @@
+package dev.spillway.worker.table;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
+import dev.spillway.engine.mirror.MirrorFollower;
+import dev.spillway.engine.mirror.MirrorRequest;
+import dev.spillway.engine.mirror.MirrorResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.function.Consumer;
+
+/**
+ * Runs the {@link MirrorFollower} of a node, of a launcher or of a worker without one, on a thread
+ * of its own. Thread-safe.
+ */
+public final class MirrorKeeper {
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Path directory;
+  private boolean isStarted;
+
+  /** Passes a request to a node. */
+  public interface Feed {
+    /** Blocks until a node has answered. */
+    MirrorResponse poll(MirrorRequest request) throws InterruptedException;
+  }
+
+  /** Chooses a new directory below {@code cacheDirectory}, and creates nothing yet. */
+  public MirrorKeeper(Path cacheDirectory) {
+    String name = Long.toHexString(new SecureRandom().nextLong());
+    directory = cacheDirectory.toAbsolutePath().resolve("mirrors").resolve(name);
+  }
+
+  /** Returns the directory for {@link MappedMirrors}. */
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /** Follows {@code feed} until the process ends. Later calls have no effect. */
+  public synchronized void start(Feed feed, Consumer<String> warnings) {
+    if (!isStarted) {
+      isStarted = true;
+      Runtime.getRuntime()
+          .addShutdownHook(new Thread(() -> MirrorFiles.deleteDirectory(directory)));
+      Thread.ofPlatform().daemon().name("mirror-keeper").start(() -> followFeed(feed, warnings));
+    }
+  }
+
+  private void followFeed(Feed feed, Consumer<String> warnings) {
+    MirrorFiles files = new MirrorFiles(directory);
+    MirrorFollower follower = new MirrorFollower(files);
+    try {
+      files.deleteAbandonedDirectories();
+    } catch (IOException e) {
+      warnings.accept("Cannot delete the joined tables of ended processes: " + e);
+    }
+    while (true) {
+      try {
+        if (files.hasLostFile()) {
+          follower.deleteMirrors();
+        }
+        follower.applyResponse(feed.poll(follower.createRequest()));
+      } catch (IOException e) {
+        warnings.accept(
+            "Cannot store a joined table in %s, so the executors of this host run no view that joins it: %s"
+                .formatted(directory, e.getMessage()));
+      } catch (InterruptedException e) {
+        return;
+      } catch (RuntimeException | InternalError e) {
+        // An InternalError is a failed access to a mapped file.
+        warnings.accept("Loading all joined tables again, after " + e);
+        follower.deleteMirrors();
+        LockSupport.parkNanos(RETRY_DELAY_NANOS);
+      }
+    }
+  }
+}

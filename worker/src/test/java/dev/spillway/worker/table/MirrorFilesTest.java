@@ -1,0 +1,196 @@
+package dev.spillway.worker.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.spillway.engine.mirror.ChangeBlock;
+import dev.spillway.engine.mirror.MirrorFollower;
+import dev.spillway.engine.mirror.MirrorPosition;
+import dev.spillway.engine.mirror.MirrorResponse;
+import dev.spillway.engine.mirror.MirrorVersion;
+import dev.spillway.engine.vector.ByteArena;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MirrorFilesTest {
+  private static final String NAME = "1-a";
+  private static final long CLUSTER_ID = 1;
+  private static final int KEY_COUNT = 8_000;
+  private static final int RETAINED_VERSION_COUNT = 3;
+
+  @TempDir Path cacheDirectory;
+  private Path directory;
+  private MirrorFollower follower;
+  private MappedMirrors mirrors;
+
+  @BeforeEach
+  void createFollower() {
+    directory = cacheDirectory.resolve("first");
+    follower = new MirrorFollower(new MirrorFiles(directory));
+    mirrors = new MappedMirrors(directory);
+  }
+
+  @Test
+  void readerSeesExactVersionsWhileTheShardsAreChangedAndReplaced() throws IOException {
+    ConcurrentNavigableMap<Long, Map<String, String>> rowsByVersion = new ConcurrentSkipListMap<>();
+    applyChanges(0, Map.of());
+    rowsByVersion.put(0L, Map.of());
+    AtomicBoolean isFinished = new AtomicBoolean();
+    CompletableFuture<Void> reader =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isFinished.get()) {
+                var latest = rowsByVersion.lastEntry();
+                MirrorVersion version = mirrors.openVersion(NAME, latest.getKey());
+                if (version != null) {
+                  checkRows(version, latest.getValue());
+                }
+              }
+            });
+    Random random = new Random(1);
+    Map<String, String> rows = new HashMap<>();
+    MirrorVersion heldVersion = null;
+    for (long millis = 1000; millis <= 100_000; millis += 1000) {
+      Map<String, @Nullable String> changes = new HashMap<>();
+      for (int count = 0; count < KEY_COUNT / 4; count++) {
+        String row = random.nextInt(4) == 0 ? null : "r".repeat(random.nextInt(20)) + millis;
+        changes.put(formatKey(random.nextInt(KEY_COUNT)), row);
+      }
+      applyChanges(millis, changes);
+      changes.forEach((key, row) -> rows.compute(key, (_, _) -> row));
+      rowsByVersion.put(millis, Map.copyOf(rows));
+      heldVersion = millis == 5000 ? openVersion(millis) : heldVersion;
+      long oldestMillis = Math.max(0, millis - 1000 * RETAINED_VERSION_COUNT);
+      checkRows(openVersion(oldestMillis), rowsByVersion.ceilingEntry(oldestMillis).getValue());
+    }
+    isFinished.set(true);
+    reader.join();
+
+    checkRows(Objects.requireNonNull(heldVersion), rowsByVersion.ceilingEntry(5000L).getValue());
+    assertThat(mirrors.openVersion(NAME, 96_000)).isNull();
+    assertThat(mirrors.openVersion(NAME, 101_000)).isNull();
+    // All changes together have 7 MB.
+    assertThat(measureDirectoryBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void restartAndAnotherClusterDiscardTheRows() throws IOException {
+    applyChanges(1000, Map.of("a", "first"));
+    openVersion(1000).close();
+
+    applyUpdate(CLUSTER_ID, true, 2000, Map.of("b", "second"));
+    assertThat(findRow(openVersion(2000), "a")).isNull();
+    applyUpdate(CLUSTER_ID + 1, false, 3000, Map.of());
+    assertThat(findRow(openVersion(3000), "b")).isNull();
+  }
+
+  @Test
+  void onlyANodeThatDoesNotLagRemovesAMirror() throws IOException {
+    applyChanges(5000, Map.of("a", "first"));
+
+    follower.applyResponse(new MirrorResponse(CLUSTER_ID, 4000, List.of(), List.of()));
+    assertThat(findRow(openVersion(5000), "a")).isEqualTo("first");
+    follower.applyResponse(new MirrorResponse(CLUSTER_ID, 6000, List.of(), List.of()));
+    assertThat(mirrors.openVersion(NAME, 5000)).isNull();
+    assertThat(measureDirectoryBytes()).isZero();
+  }
+
+  @Test
+  void mirrorThatCannotBeStoredHasNoVersionAndIsLoadedAgainLater() throws IOException {
+    Files.createFile(directory);
+
+    assertThatThrownBy(() -> applyChanges(1000, Map.of("a", "first"))).hasMessageContaining(NAME);
+    assertThat(follower.createRequest().positions().values())
+        .singleElement()
+        .matches(position -> !position.hasVersion(1000) && position.completeMillis() > 60_000);
+    follower.applyResponse(new MirrorResponse(CLUSTER_ID, 60_000, List.of(NAME), List.of()));
+    assertThat(follower.createRequest().positions()).isEmpty();
+  }
+
+  @Test
+  void onlyTheDirectoryOfAnEndedProcessIsDeleted() throws IOException {
+    applyChanges(1000, Map.of("a", "first"));
+    Path abandoned = Files.createDirectory(cacheDirectory.resolve("abandoned"));
+    Files.createFile(abandoned.resolve("lock"));
+
+    new MirrorFiles(cacheDirectory.resolve("second")).deleteAbandonedDirectories();
+
+    assertThat(abandoned).doesNotExist();
+    assertThat(findRow(openVersion(1000), "a")).isEqualTo("first");
+  }
+
+  private void applyChanges(long endMillis, Map<String, ? extends @Nullable String> changes)
+      throws IOException {
+    applyUpdate(CLUSTER_ID, false, endMillis, changes);
+  }
+
+  private void applyUpdate(
+      long clusterId, boolean isRestart, long endMillis, Map<String, ? extends @Nullable String> changes)
+      throws IOException {
+    ChangeBlock.Builder block = new ChangeBlock.Builder();
+    changes.forEach(
+        (key, row) -> {
+          ByteArena keyText = encodeText(key);
+          block.addChange(keyText, keyText.getSliceFrom(0), row == null ? null : encodeText(row));
+        });
+    long minMillis = Math.max(0, endMillis - 1000 * RETAINED_VERSION_COUNT);
+    var position = new MirrorPosition(minMillis, endMillis, MirrorPosition.NO_CHUNK);
+    var update = new MirrorResponse.Update(NAME, isRestart, List.of(block.build(endMillis)), position);
+    var response = new MirrorResponse(clusterId, endMillis, List.of(NAME), List.of(update));
+    follower.applyResponse(MirrorResponse.decode(response.encode()));
+  }
+
+  private MirrorVersion openVersion(long versionMillis) {
+    return Objects.requireNonNull(mirrors.openVersion(NAME, versionMillis));
+  }
+
+  private static void checkRows(MirrorVersion version, Map<String, String> expectedRows) {
+    for (int index = 0; index < KEY_COUNT; index++) {
+      String key = formatKey(index);
+      if (!Objects.equals(findRow(version, key), expectedRows.get(key))) {
+        assertThat(findRow(version, key)).as(key).isEqualTo(expectedRows.get(key));
+      }
+    }
+    version.close();
+  }
+
+  /** Keys have each length around a multiple of a word. */
+  private static String formatKey(int index) {
+    return "k".repeat(index % 19) + index;
+  }
+
+  private static @Nullable String findRow(MirrorVersion version, String key) {
+    ByteArena keyText = encodeText(key);
+    ByteArena output = new ByteArena(0);
+    long row = version.copyRow(keyText.getArray(), keyText.getSliceFrom(0), output);
+    return row < 0 ? null : output.getString(row);
+  }
+
+  private static ByteArena encodeText(String text) {
+    ByteArena arena = new ByteArena(0);
+    arena.append(text.getBytes(UTF_8));
+    return arena;
+  }
+
+  private long measureDirectoryBytes() throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
+  }
+}
