@@ -1,6 +1,5 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -12,6 +11,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
@@ -152,7 +152,9 @@ public final class Dataflow {
     long nowMillis = environment.clock().getMonotonicMillis();
     startDeadlineMillis = Math.min(startDeadlineMillis, nowMillis + START_TIMEOUT_MILLIS);
     return nowMillis >= startDeadlineMillis
-        || (isWarmedUp() && mirrors.isCaughtUp() && environment.jobRunner().getStatus().readyResidentCount() > 0);
+        || (isWarmedUp()
+            && mirrors.isCaughtUp()
+            && environment.jobRunner().getStatus().readyResidentCount() > 0);
   }
 
   /** Returns the pipeline of the current incarnation, or null while the node has none. */

@@ -135,8 +135,7 @@ public final class TaskExecutor {
       rowEncoders[index] = view.isRowStream() ? new RowStreamEncoder(view) : null;
       views[index] =
           view.unnest().isPresent()
-              ? new UnnestAggregator(
-                  view, compiler, textByRow.length, rowLimit, rowEncoders[index])
+              ? new UnnestAggregator(view, compiler, textByRow.length, rowLimit, rowEncoders[index])
               : new ViewAggregator(view, compiler, vectorCapacity, rowEncoders[index]);
     }
     literalBytes = arena.getSize();

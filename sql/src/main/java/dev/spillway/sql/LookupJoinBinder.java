@@ -1,6 +1,5 @@
 package dev.spillway.sql;
 
-import org.jspecify.annotations.Nullable;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -25,11 +24,9 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSnapshot;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Binds {@code input [LEFT] JOIN table FOR SYSTEM_TIME AS OF time ON ...} to a {@link
- * Lookup}.
- */
+/** Binds {@code input [LEFT] JOIN table FOR SYSTEM_TIME AS OF time ON ...} to a {@link Lookup}. */
 final class LookupJoinBinder {
   static final String SYNTAX = "JOIN table FOR SYSTEM_TIME AS OF time AS alias ON ...";
 
@@ -179,7 +176,9 @@ final class LookupJoinBinder {
     List<NamedExpression> fields = new ArrayList<>();
     for (DataType.Field field : rowType.fields()) {
       Expression value = getColumn(row, List.of(field.name()));
-      fields.add(new NamedExpression(field.name(), condition == null ? value : selectIf(condition, value)));
+      fields.add(
+          new NamedExpression(
+              field.name(), condition == null ? value : selectIf(condition, value)));
     }
     for (NamedExpression computed : table.computedColumns()) {
       Expression value =
@@ -189,7 +188,9 @@ final class LookupJoinBinder {
                   leaf instanceof Expression.ColumnReference column
                       ? getColumn(row, table.columns().get(column.index()).path())
                       : leaf);
-      fields.add(new NamedExpression(computed.name(), selectIf(condition == null ? isPresent(row) : condition, value)));
+      fields.add(
+          new NamedExpression(
+              computed.name(), selectIf(condition == null ? isPresent(row) : condition, value)));
     }
     if (join.getRight().getKind() != SqlKind.AS) {
       return input.join(table.name(), fields);

@@ -92,7 +92,8 @@ final class PlanExplainer {
                 index -> new ColumnReference(table.columns().get(index).type(), index))
             .toList();
     addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
-    Lookup.collect(view.listRecordExpressions()).forEach(lookup -> addLookup(lookup, "the arrival time"));
+    Lookup.collect(view.listRecordExpressions())
+        .forEach(lookup -> addLookup(lookup, "the arrival time"));
     view.unnest()
         .ifPresent(
             unnest -> {

@@ -141,7 +141,9 @@ final class ViewBuilder {
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
     ViewDefinition narrowed = JoinedColumns.narrowLookups(view);
-    return view.window().hasRunningState() ? AggregateOrder.sortAggregates(table, narrowed) : narrowed;
+    return view.window().hasRunningState()
+        ? AggregateOrder.sortAggregates(table, narrowed)
+        : narrowed;
   }
 
   /** The terms without a join come first, so that only the groups that pass them are looked up. */

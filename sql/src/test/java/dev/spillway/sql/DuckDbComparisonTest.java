@@ -167,7 +167,10 @@ class DuckDbComparisonTest {
                 "(SELECT window_start, window_end, window_time, k, COUNT(*) AS n FROM $windows $group, window_time, k)")
             .replace("$records", "$windows")
             .replace("$groupBy", "$group,")
-            .replace("$asOf", "FOR SYSTEM_TIME AS OF r.%s AS".formatted(query.contains("$records") ? "arrival" : "window_time"))
+            .replace(
+                "$asOf",
+                "FOR SYSTEM_TIME AS OF r.%s AS"
+                    .formatted(query.contains("$records") ? "arrival" : "window_time"))
             .replace("$bounds", "window_start, window_end");
     Catalog catalog =
         Fixtures.applyScript(
@@ -203,9 +206,10 @@ class DuckDbComparisonTest {
       }
       LocalPipeline pipeline =
           new LocalPipeline(
-                  catalog.getTablePlan(catalog.tables().getFirst()),
-                  LocalPipeline.encode(events),
-                  Map.of("products", productRows, "stock", stockRows), seed);
+              catalog.getTablePlan(catalog.tables().getFirst()),
+              LocalPipeline.encode(events),
+              Map.of("products", productRows, "stock", stockRows),
+              seed);
 
       assertSameRows(
           pipeline.finishView(0),

@@ -1,8 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.mirror.MirrorSource;
-import dev.spillway.engine.mirror.HeapMirrors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -19,10 +16,13 @@ import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.mirror.HeapMirrors;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
@@ -80,7 +80,8 @@ final class LocalPipeline {
   }
 
   /** {@code tablesByName} has the keyed tables that the views join. */
-  LocalPipeline(TablePlan sourcePlan, List<byte[]> values, Map<String, LocalTable> tablesByName, long seed) {
+  LocalPipeline(
+      TablePlan sourcePlan, List<byte[]> values, Map<String, LocalTable> tablesByName, long seed) {
     this.tablesByName = tablesByName;
     WireWriter writer = new WireWriter();
     sourcePlan.writeTo(writer);

@@ -1,14 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.engine.mirror.MirrorStore;
-import dev.spillway.engine.mirror.MirrorResponse;
-import dev.spillway.engine.mirror.MirrorPosition;
-import dev.spillway.engine.mirror.MirrorFollower;
-import dev.spillway.engine.mirror.ChangeBlock;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.RowProjector;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.Combiner;
@@ -16,18 +7,27 @@ import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.ResultChunk;
 import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.RowChunk;
+import dev.spillway.engine.RowProjector;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.json.KeyDecoder;
 import dev.spillway.engine.json.RowText;
+import dev.spillway.engine.mirror.ChangeBlock;
+import dev.spillway.engine.mirror.MirrorFollower;
+import dev.spillway.engine.mirror.MirrorPosition;
+import dev.spillway.engine.mirror.MirrorResponse;
+import dev.spillway.engine.mirror.MirrorStore;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.engine.stage.Stage;
 import dev.spillway.engine.stage.StageGraph;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -143,7 +143,10 @@ final class LocalTable {
   void loadMirror(Projection projection, MirrorStore store) {
     RowProjector projector = new RowProjector(projection);
     List<ChangeBlock> blocks =
-        segments.stream().flatMap(List::stream).map(chunk -> projector.projectChunk(chunk, 0)).toList();
+        segments.stream()
+            .flatMap(List::stream)
+            .map(chunk -> projector.projectChunk(chunk, 0))
+            .toList();
     var position = new MirrorPosition(0, Long.MAX_VALUE, MirrorPosition.NO_CHUNK);
     var update = new MirrorResponse.Update(projection.name(), false, blocks, position);
     try {

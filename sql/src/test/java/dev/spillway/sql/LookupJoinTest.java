@@ -1,15 +1,15 @@
 package dev.spillway.sql;
 
-import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.Projection;
-import java.util.stream.Stream;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.TablePlan;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,7 +42,8 @@ class LookupJoinTest {
             new LocalPipeline(
                     catalog.getTablePlan(catalog.tables().getFirst()),
                     LocalPipeline.encode(List.of("{\"k\":1}", "{\"k\":2}")),
-                    Map.of("products", products), 0)
+                    Map.of("products", products),
+                    0)
                 .finishView(1)
                 .rows())
         .map(row -> row.replace('"', '\''))
@@ -106,7 +107,10 @@ class LookupJoinTest {
     Catalog catalog =
         deploy(
             "SELECT title, COUNT(*) AS n FROM $windows e JOIN products FOR SYSTEM_TIME AS OF e.arrival AS p ON k = id $group, title");
-    Catalog changed = Fixtures.applyScript(catalog, "CREATE OR REPLACE TABLE products " + PRODUCTS.replace("(id", "(note STRING, id"));
+    Catalog changed =
+        Fixtures.applyScript(
+            catalog,
+            "CREATE OR REPLACE TABLE products " + PRODUCTS.replace("(id", "(note STRING, id"));
 
     assertThat(changed.views()).isEqualTo(catalog.views());
     assertThat(Projection.collect(changed.views().getLast()))
@@ -124,11 +128,9 @@ class LookupJoinTest {
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     List<String> records = Stream.of(events).map(event -> event.replace('\'', '"')).toList();
     return new LocalPipeline(plan, LocalPipeline.encode(records), tables, 0)
-            .finishView(plan.views().size() - 1)
-            .rows()
-            .stream()
-        .map(row -> row.replace('"', '\''))
-        .toList();
+        .finishView(plan.views().size() - 1).rows().stream()
+            .map(row -> row.replace('"', '\''))
+            .toList();
   }
 
   @ParameterizedTest

@@ -1,8 +1,8 @@
 package dev.spillway.worker;
 
-import dev.spillway.engine.mirror.MirrorSource;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.worker.WorkerSession.Evaluation;

@@ -1,6 +1,5 @@
 package dev.spillway.worker;
 
-import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
@@ -10,6 +9,7 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import dev.spillway.worker.table.ExecutorMirrors;
 import java.io.BufferedReader;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -48,7 +48,11 @@ public final class WorkerMain {
 
   private WorkerMain(List<String> nodes, boolean isTraining) {
     JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
-    watchdog = new Watchdog(new JarDownloader(cache, nodes, WorkerMain::connect), new ExecutorMirrors(nodes, WorkerMain::connect, isTraining), isTraining);
+    watchdog =
+        new Watchdog(
+            new JarDownloader(cache, nodes, WorkerMain::connect),
+            new ExecutorMirrors(nodes, WorkerMain::connect, isTraining),
+            isTraining);
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {

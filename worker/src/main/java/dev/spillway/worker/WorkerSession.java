@@ -1,12 +1,12 @@
 package dev.spillway.worker;
 
-import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;

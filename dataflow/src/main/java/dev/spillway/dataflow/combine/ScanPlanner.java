@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.dataflow.routing.UdfPool;
+import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.OutputId;
@@ -95,9 +95,13 @@ final class ScanPlanner {
       if (!missingMirrors.isEmpty()) {
         // For a view that is complete or dropped, the version may never exist again.
         if (pendingIds.contains(view.getOutputId())) {
-          viewsByScanKey.computeIfAbsent(List.of(missingMirrors, calls), _ -> new ArrayList<>()).add(view);
+          viewsByScanKey
+              .computeIfAbsent(List.of(missingMirrors, calls), _ -> new ArrayList<>())
+              .add(view);
         }
-      } else if (calls.isEmpty() || isJoint || (canShare && pendingIds.contains(view.getOutputId()))) {
+      } else if (calls.isEmpty()
+          || isJoint
+          || (canShare && pendingIds.contains(view.getOutputId()))) {
         sharedViews.add(view);
       } else if (pendingIds.contains(view.getOutputId())) {
         // Views with the same calls stay together, because an executor evaluates a call once.

@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.Partials;
+import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputChunk;
 import java.nio.ByteBuffer;
@@ -43,10 +43,14 @@ final class SpeculativeJob implements JobListener {
     job.close();
   }
 
-  /** Returns whether all of the batches have committed, under the same views and joined versions. */
+  /**
+   * Returns whether all of the batches have committed, under the same views and joined versions.
+   */
   boolean matches(TablePlan committedPlan, InputChunk committedChunk) {
-    return committedChunk.recordCount() == recordCount && committedPlan.equals(plan)
- && (Lookup.getRecordVersionMillis(committedChunk.arrivalMillis()) == versionMillis || !Projection.occursIn(plan));
+    return committedChunk.recordCount() == recordCount
+        && committedPlan.equals(plan)
+        && (Lookup.getRecordVersionMillis(committedChunk.arrivalMillis()) == versionMillis
+            || !Projection.occursIn(plan));
   }
 
   /** Calls {@code consumer} once, possibly at once, with all partials or, on failure, with none. */

@@ -72,7 +72,8 @@ final class Speculator {
     }
     if (!tableBatches.isEmpty()) {
       metrics.startedSpeculations.inc();
-      InputChunk chunk = InputChunk.create(chunkId, Math.max(nowMillis, slice.startMillis()), tableBatches);
+      InputChunk chunk =
+          InputChunk.create(chunkId, Math.max(nowMillis, slice.startMillis()), tableBatches);
       jobs.put(
           new TableChunkId(slice.tableId(), chunkId),
           new SpeculativeJob(runner, slice.plan(), slice.endMillis(), chunk));

@@ -1,7 +1,5 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.Contribution;
 import dev.spillway.dataflow.exchange.ContributionId;
@@ -21,6 +19,8 @@ import dev.spillway.engine.Combiner;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageInput;
 import dev.spillway.log.state.CoverUnit;
 import dev.spillway.log.state.InputChunk;
@@ -123,7 +123,8 @@ final class UnitJob implements JobListener {
     this.scan = scan;
     context = dependencies.context;
     outputIds = new HashSet<>(scan.outputIds());
-    joiningViews = scan.plan().views().stream().filter(view -> !Projection.collect(view).isEmpty()).toList();
+    joiningViews =
+        scan.plan().views().stream().filter(view -> !Projection.collect(view).isEmpty()).toList();
     Map<OutputId, KeyGroups> keyGroupsByStateId = new HashMap<>();
     listStages()
         .forEach(

@@ -43,7 +43,9 @@ final class RouterMetrics {
     hedges = addCounter("hedges", "Speculative copies of late tasks");
     wonHedges = addCounter("won_hedges", "Speculative copies that answered first");
     retries = addCounter("retries", "Tasks repeated because an executor ended or timed out");
-    deferredTasks = addCounter("deferred_tasks", "Tasks returned by a host that lacks the version of a joined table");
+    deferredTasks =
+        addCounter(
+            "deferred_tasks", "Tasks returned by a host that lacks the version of a joined table");
     lateJobs = addCounter("late_slices", "Slices covered more than 150 ms after their close");
     poisonRecords = addCounter("poison_records", "Records dead-lettered for ending executors");
     launches = addCounter("launches", "Workers requested");

@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.runtime;
 
-import java.util.function.Supplier;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.transport.Scheduler;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -32,7 +32,7 @@ public record ComputeThreads(
     List<Scheduler> merge,
     List<Scheduler> state,
     List<Scheduler> background,
- Supplier<Scheduler> mirror) {
+    Supplier<Scheduler> mirror) {
   private static final int MIN_MERGE_THREAD_COUNT = 2;
   private static final int MAX_MERGE_THREAD_COUNT = 8;
 
@@ -47,7 +47,7 @@ public record ComputeThreads(
         startPool("merge-", mergeCount, threadFactory),
         startPool("state-", mergeCount, threadFactory),
         startPool("background-", mergeCount, threadFactory),
- () -> threadFactory.apply("mirror-feed"));
+        () -> threadFactory.apply("mirror-feed"));
   }
 
   private static List<Scheduler> startPool(

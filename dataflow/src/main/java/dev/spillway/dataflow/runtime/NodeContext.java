@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.runtime;
 
-import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.dataflow.memory.NodeMemory;
+import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.StageMetrics;

@@ -79,7 +79,8 @@ public final class MirrorShard {
 
   /** Returns the offset of the first slot that a key with these upper bits of its hash can have. */
   int getFirstSlot(int hashBits) {
-    return HEADER_BYTES + Long.BYTES * (int) ((Integer.toUnsignedLong(hashBits) * slotCount) >>> 32);
+    return HEADER_BYTES
+        + Long.BYTES * (int) ((Integer.toUnsignedLong(hashBits) * slotCount) >>> 32);
   }
 
   int getNextSlot(int slot) {

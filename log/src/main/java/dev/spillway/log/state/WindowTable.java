@@ -1,12 +1,12 @@
 package dev.spillway.log.state;
 
-import dev.spillway.engine.plan.Projection;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;

@@ -1,8 +1,8 @@
 package dev.spillway.server.catalog;
 
-import dev.spillway.engine.mirror.MirrorRequest;
-import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.table.MirrorFeed;
+import dev.spillway.engine.mirror.MirrorRequest;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
@@ -30,7 +30,10 @@ public final class JarServer implements ConnectionListener {
   private @Nullable ConnectionListener delegate;
 
   public JarServer(
-      ReplicatedLog log, MirrorFeed mirrors, Connection connection, Supplier<ConnectionListener> routerAcceptor) {
+      ReplicatedLog log,
+      MirrorFeed mirrors,
+      Connection connection,
+      Supplier<ConnectionListener> routerAcceptor) {
     this.mirrors = mirrors;
     this.log = log;
     this.connection = connection;
@@ -55,7 +58,10 @@ public final class JarServer implements ConnectionListener {
       return;
     }
     if (delegate == null) {
-      delegate = MirrorRequest.isMirrorRequest(message) ? mirrors.acceptFollower(connection) : routerAcceptor.get();
+      delegate =
+          MirrorRequest.isMirrorRequest(message)
+              ? mirrors.acceptFollower(connection)
+              : routerAcceptor.get();
     }
     delegate.onMessage(message);
   }

@@ -1,10 +1,9 @@
 package dev.spillway.server.node;
 
-import dev.spillway.worker.process.WorkerCommand;
-import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.catalog.CatalogBudget;
@@ -32,6 +31,7 @@ import dev.spillway.transport.netty.NettyTransport;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.TlsSettings;
 import dev.spillway.worker.process.ResidentExecutors;
+import dev.spillway.worker.process.WorkerCommand;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -140,7 +140,12 @@ public final class Node implements AutoCloseable {
     MirrorFeed mirrors = dataflow.getMirrorFeed();
     executorCommand
         .getMirrorKeeper()
-        .start(request -> CompletableFuture.completedFuture(request).thenComposeAsync(mirrors::pollLocally, mainLoop).join(), LOG::warn);
+        .start(
+            request ->
+                CompletableFuture.completedFuture(request)
+                    .thenComposeAsync(mirrors::pollLocally, mainLoop)
+                    .join(),
+            LOG::warn);
     transport.setTicketRedeemer(router::redeemTicket);
     WorkerKeyGate keyGate = new WorkerKeyGate(System::nanoTime, residents::isRunning);
     mainLoop.repeat(WorkerKeyGate.CHECK_INTERVAL_MILLIS, keyGate::checkConnections);
@@ -150,7 +155,10 @@ public final class Node implements AutoCloseable {
                 connection,
                 keyId,
                 new JarServer(
-                    log, mirrors, connection, () -> router.acceptWorker(connection, keyId.identity()))),
+                    log,
+                    mirrors,
+                    connection,
+                    () -> router.acceptWorker(connection, keyId.identity()))),
         connection ->
             keyGate.acceptLauncher(
                 connection,

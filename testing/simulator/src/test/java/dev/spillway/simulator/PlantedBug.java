@@ -1,5 +1,6 @@
 package dev.spillway.simulator;
 
+import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
@@ -96,6 +97,13 @@ enum PlantedBug {
       prepend(code -> code.loadConstant(Schema.TABLE_ID).istore(1)),
       "IsolatedRefusal"),
 
+  /** Work before a commit counts although its chunk has arrived in the next second. */
+  SPECULATION_JOINS_EARLIER_VERSION(
+      "dataflow.combine.SpeculativeJob",
+      "matches",
+      appendToCall("occursIn", code -> code.pop().iconst_0()),
+      "ExactResults: .* of surcharged",
+      Scenario.FIRST_JOINED_EVENTS_SEED),
   /** A restarted voter resumes without hearing from enough other disks. */
   STALE_VOTER(
       "log.consensus.LogComparison",
@@ -112,8 +120,21 @@ enum PlantedBug {
   @SuppressWarnings("ImmutableEnumChecker") // The transforms have no state.
   final CodeTransform transform;
 
+  /** The first of the seeds whose schema can expose the defect. */
+  final long firstSeed;
+
   PlantedBug(
       String className, String methodName, CodeTransform transform, String expectedFailurePattern) {
+    this(className, methodName, transform, expectedFailurePattern, 0);
+  }
+
+  PlantedBug(
+      String className,
+      String methodName,
+      CodeTransform transform,
+      String expectedFailurePattern,
+      long firstSeed) {
+    this.firstSeed = firstSeed;
     this.className = "dev.spillway." + className;
     this.methodName = methodName;
     this.transform = transform;

@@ -30,7 +30,7 @@ class PlantedBugTest {
             .parallel()
             .map(_ -> nextSeed.getAndIncrement())
             .filter(seed -> seed < MAX_SEED_COUNT)
-            .mapToObj(seed -> describeOutcome(runSeed, seed))
+            .mapToObj(seed -> describeOutcome(runSeed, bug.firstSeed + seed))
             .filter(outcome -> expectedFailure.matcher(outcome).find())
             // The stream alone would let each thread finish its share of the seeds.
             .peek(_ -> nextSeed.set(MAX_SEED_COUNT))

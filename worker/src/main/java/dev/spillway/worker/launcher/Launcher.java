@@ -1,11 +1,11 @@
 package dev.spillway.worker.launcher;
 
-import dev.spillway.worker.table.RemoteFeed;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Address;
 import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.table.RemoteFeed;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -81,7 +81,10 @@ public final class Launcher implements AutoCloseable {
     updateLiveNodes();
     updateLinks();
     if (hasLocalWorkers && configuration.plans().stream().anyMatch(Projection::occursIn)) {
-      RemoteFeed feed = new RemoteFeed(this::listConnectedNodes, address -> command.connectAsLauncher(Address.parse(address)));
+      RemoteFeed feed =
+          new RemoteFeed(
+              this::listConnectedNodes,
+              address -> command.connectAsLauncher(Address.parse(address)));
       command.getMirrorKeeper().start(feed, LOG::warn);
     }
     if (!configuration.plans().isEmpty() && hasLocalWorkers) {

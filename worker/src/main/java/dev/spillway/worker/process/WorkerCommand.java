@@ -1,7 +1,5 @@
 package dev.spillway.worker.process;
 
-import dev.spillway.worker.table.MirrorKeeper;
-import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.transport.Address;
@@ -16,6 +14,8 @@ import dev.spillway.worker.WorkerMain;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
+import dev.spillway.worker.table.ExecutorMirrors;
+import dev.spillway.worker.table.MirrorKeeper;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;

@@ -55,7 +55,8 @@ final class MirrorFiles implements MirrorStore {
       // On a full disk this fails with an exception. A store into a sparse file would be a SIGBUS.
       ByteBuffer zeros = ByteBuffer.allocate(Math.min(byteCount, WRITE_BYTES));
       while (channel.position() < byteCount) {
-        channel.write(zeros.clear().limit((int) Math.min(zeros.capacity(), byteCount - channel.position())));
+        channel.write(
+            zeros.clear().limit((int) Math.min(zeros.capacity(), byteCount - channel.position())));
       }
       Arena arena = Arena.ofConfined();
       mappings.put(file, arena);

@@ -1,13 +1,13 @@
 package dev.spillway.worker.table;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.TimeUnit;
 import dev.spillway.engine.mirror.MirrorFollower;
 import dev.spillway.engine.mirror.MirrorRequest;
 import dev.spillway.engine.mirror.MirrorResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**

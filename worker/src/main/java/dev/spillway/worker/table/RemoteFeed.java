@@ -26,7 +26,9 @@ public final class RemoteFeed implements MirrorKeeper.Feed {
   /** Each second brings a version, also of a table without changes. */
   private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_300);
 
-  /** A paused node accepts a connection, so the next one is dialed without waiting for a failure. */
+  /**
+   * A paused node accepts a connection, so the next one is dialed without waiting for a failure.
+   */
   private static final long DIAL_INTERVAL_MILLIS = 200;
 
   private final Supplier<List<String>> nodes;
@@ -49,7 +51,8 @@ public final class RemoteFeed implements MirrorKeeper.Feed {
       connection = null;
       try {
         MirrorResponse response = exchangeMessages(current, request);
-        if (!response.updates().isEmpty() || (response.clusterId() != 0 && response.names().isEmpty())) {
+        if (!response.updates().isEmpty()
+            || (response.clusterId() != 0 && response.names().isEmpty())) {
           lastUpdateNanos = System.nanoTime();
         }
         if (System.nanoTime() - lastUpdateNanos < UPDATE_TIMEOUT_NANOS) {

@@ -141,7 +141,10 @@ class MirrorFilesTest {
   }
 
   private void applyUpdate(
-      long clusterId, boolean isRestart, long endMillis, Map<String, ? extends @Nullable String> changes)
+      long clusterId,
+      boolean isRestart,
+      long endMillis,
+      Map<String, ? extends @Nullable String> changes)
       throws IOException {
     ChangeBlock.Builder block = new ChangeBlock.Builder();
     changes.forEach(
@@ -151,7 +154,8 @@ class MirrorFilesTest {
         });
     long minMillis = Math.max(0, endMillis - 1000 * RETAINED_VERSION_COUNT);
     var position = new MirrorPosition(minMillis, endMillis, MirrorPosition.NO_CHUNK);
-    var update = new MirrorResponse.Update(NAME, isRestart, List.of(block.build(endMillis)), position);
+    var update =
+        new MirrorResponse.Update(NAME, isRestart, List.of(block.build(endMillis)), position);
     var response = new MirrorResponse(clusterId, endMillis, List.of(NAME), List.of(update));
     follower.applyResponse(MirrorResponse.decode(response.encode()));
   }

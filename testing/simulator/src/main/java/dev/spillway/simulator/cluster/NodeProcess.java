@@ -1,13 +1,13 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.dataflow.table.MirrorFeed;
-import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.table.TableReader;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;

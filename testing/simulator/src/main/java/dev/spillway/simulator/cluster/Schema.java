@@ -1,7 +1,7 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;

@@ -32,7 +32,8 @@ final class SimulatedResidents implements ResidentControl {
   void startMissingExecutors() {
     while (processesByWorkerId.size() < residentCount + spareCount) {
       long workerId = --lastWorkerId;
-      SimulatedProcess process = hosts.startWorker(node, workerId, node.getProcess().getHost(), node.getMirrors());
+      SimulatedProcess process =
+          hosts.startWorker(node, workerId, node.getProcess().getHost(), node.getMirrors());
       processesByWorkerId.put(workerId, process);
       process.addExitListener(_ -> processesByWorkerId.remove(workerId));
       restartOnExit.accept(process, this::startMissingExecutors);

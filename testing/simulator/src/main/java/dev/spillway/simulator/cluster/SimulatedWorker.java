@@ -1,7 +1,7 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.simulator.environment.SimulatedConnection;
 import dev.spillway.simulator.environment.SimulatedConnection.Side;
@@ -131,7 +131,8 @@ final class SimulatedWorker {
       this.role = role;
       UdfLoader udfs = _ -> SimulatedWorker.class.getClassLoader();
       session =
-          new WorkerSession(new Hello(workerId, role), udfs, mirrors, Runnable::run, this, lease, router);
+          new WorkerSession(
+              new Hello(workerId, role), udfs, mirrors, Runnable::run, this, lease, router);
       session.start();
       if (role != ExecutorRole.BORROWED) {
         lease.setOwner(router);

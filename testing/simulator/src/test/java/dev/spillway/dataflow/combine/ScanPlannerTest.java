@@ -47,7 +47,8 @@ class ScanPlannerTest {
         .filter(view -> pending.contains(view.name()))
         .forEach(view -> Slices.addPendingWindow(slice, view));
 
-    List<ScanPlanner.Scan> scans = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice);
+    List<ScanPlanner.Scan> scans =
+        new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice);
 
     assertThat(scans).hasSize(1);
     assertThat(scans.getFirst().plan().views())

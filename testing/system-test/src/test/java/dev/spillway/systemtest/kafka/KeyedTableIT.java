@@ -94,7 +94,8 @@ class KeyedTableIT {
       assertThat(runCommand("row", "products", "id=1", "--url=" + cluster.getHttpUri(1)))
           .contains("{\"id\":1,\"title\":null,\"price\":1.50}");
       cluster.executeSql(
-          0, "DROP VIEW bestsellers; DROP VIEW titled_clicks; DROP TABLE clicks; DROP TABLE products; DROP TABLE stock");
+          0,
+          "DROP VIEW bestsellers; DROP VIEW titled_clicks; DROP TABLE clicks; DROP TABLE products; DROP TABLE stock");
       cluster.executeSql(0, SCRIPT);
       expectedRows.clear();
       checkAllRows(cluster);
