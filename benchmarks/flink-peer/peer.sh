@@ -9,7 +9,7 @@ set -euo pipefail
 : "${KAFKA_CORES:=0-1}"
 : "${FLINK_CORES:=2-3}"            # shared by the JobManager and all TaskManagers
 : "${PEER_JAVA:=java}"             # Flink 2.2 supports Java 17 and 21
-: "${WORKLOAD:=counts}"            # counts, fraud, or with JOB=sql bestsellers or seller_totals
+: "${WORKLOAD:=counts}"            # counts, fraud, or with JOB=sql bestsellers, seller_totals or category_stats
 : "${JOB:=datastream}"             # sql or datastream
 : "${GUARANTEE:=exactly-once}"     # exactly-once or at-least-once
 : "${CHECKPOINT_MS:=100}"

@@ -34,11 +34,11 @@ def create_script(workload, load_arguments):
     options = parse_schema_options(load_arguments)
     script = "".join((HOME / "examples/curio" / name).read_text() for name in SQL_FILES[workload])
     if workload in SINGLE_VIEW_WORKLOADS:
-        script = re.sub(rf"CREATE VIEW (?!{workload} )[^;]*GROUP BY[^;]*;\n", "", script)
+        script = re.sub(rf"CREATE (MATERIALIZED VIEW|VIEW (?!{workload} )[^;]*GROUP BY)[^;]*;\n", "", script)
     script += "".join(map(_create_extra_view, options.extra_views))
     if options.shape == "nested":
         script = re.sub(r"(?<=CREATE TABLE events \()(.*?),(?=\s+arrival_time)", _nest_columns, script, flags=re.DOTALL)
-    statements = re.findall(r"(CREATE (?:TABLE|VIEW) (\w+).*?;\n)", script, re.DOTALL)
+    statements = re.findall(r"(CREATE (?:TABLE|VIEW|MATERIALIZED VIEW) (\w+).*?;\n)", script, re.DOTALL)
     names = re.compile(rf"\b({'|'.join(name for _, name in statements)})\b")
     for index in range(1, options.tables):
         script += "".join(names.sub(rf"\1_{index}", text) for text, _ in statements)
@@ -46,7 +46,7 @@ def create_script(workload, load_arguments):
 
 
 def create_drop_script(script):
-    definitions = re.findall(r"CREATE (\w+ \w+)", script)
+    definitions = re.findall(r"CREATE (?:MATERIALIZED )?(\w+ \w+)", script)
     return "".join(f"DROP {definition};\n" for definition in reversed(definitions))
 
 

@@ -20,7 +20,7 @@ UDF_JAR = Path(os.environ.get("SPILLWAY_LIB", HOME / "cli/target/lib")) / "examp
 PEER_DIRECTORY = HOME / "benchmarks/flink-peer"
 START_TIMEOUT_SECONDS = 180
 MAX_LOAD_HEAP_MIB = 24 << 10
-SINGLE_VIEW_WORKLOADS = ("bestsellers", "seller_totals")
+SINGLE_VIEW_WORKLOADS = ("bestsellers", "seller_totals", "category_stats")
 SQL_FILES = {
     "counts": ["curio.sql"],
     "fraud": ["curio.sql", "fraud.sql"],

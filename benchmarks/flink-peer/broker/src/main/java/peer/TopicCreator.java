@@ -17,6 +17,8 @@ public final class TopicCreator {
                     new NewTopic("product_stats", Integer.parseInt(arguments[2]), (short) 1),
                     new NewTopic("suspicious_products", Integer.parseInt(arguments[2]), (short) 1),
                     new NewTopic("seller_totals", Integer.parseInt(arguments[2]), (short) 1),
+                    new NewTopic("products", Integer.parseInt(arguments[1]), (short) 1),
+                    new NewTopic("category_stats", Integer.parseInt(arguments[2]), (short) 1),
                     new NewTopic("bestsellers", 1, (short) 1),
                     new NewTopic("top_products", 1, (short) 1),
                     new NewTopic("top_sellers", 1, (short) 1))).all().get();

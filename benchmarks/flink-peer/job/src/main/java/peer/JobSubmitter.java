@@ -7,7 +7,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
 /**
  * Submits a job. Arguments: configuration directory, sql|datastream, bootstrap servers, exactly-once|at-least-once,
- * counts|fraud|bestsellers|seller_totals. The last two exist only as SQL.
+ * counts|fraud|bestsellers|seller_totals|category_stats. The last three exist only as SQL.
  */
 public final class JobSubmitter {
     private JobSubmitter() {}

@@ -45,6 +45,7 @@ public final class SqlJob {
         switch (settings.workload()) {
             case "bestsellers" -> addBestsellers(tables, statements, settings);
             case "seller_totals" -> addSellerTotals(tables, statements, settings);
+            case "category_stats" -> addCategoryStats(tables, statements, settings);
             default -> addCountViews(tables, statements, settings);
         }
         if (settings.hasFraudView()) {
@@ -83,13 +84,15 @@ public final class SqlJob {
     }
 
     private static void addBestsellers(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
-        createSink(tables, settings, "bestsellers", "product_id INT, event_count BIGINT, row_num BIGINT");
+        createSink(tables, settings, "bestsellers", "product_id INT, event_count BIGINT, row_num BIGINT, title STRING");
         tables.executeSql("""
                 CREATE TEMPORARY VIEW product_totals AS
                 SELECT window_start, window_end, product_id, COUNT(*) AS event_count
                 FROM TABLE(HOP(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
                 GROUP BY window_start, window_end, product_id""");
-        statements.addInsertSql(formatTopK("bestsellers", "product_totals", "product_id", "event_count", 100));
+        // Table products is empty in this workload, so the title stays NULL.
+        statements.addInsertSql(formatTopK("bestsellers (window_start, window_end, product_id, event_count, row_num)",
+                "product_totals", "product_id", "event_count", 100));
     }
 
     private static void addSellerTotals(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
@@ -101,6 +104,36 @@ public final class SqlJob {
                 FROM TABLE(CUMULATE(TABLE events, DESCRIPTOR(append_time), INTERVAL '1' SECOND, INTERVAL '1' DAY))
                 WHERE event_type = 'purchase'
                 GROUP BY window_start, window_end, seller_id""");
+    }
+
+    /** A change takes effect with the second that starts 1 to 2 s after its arrival, as in Spillway. */
+    private static void addCategoryStats(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {
+        createSink(tables, settings, "category_stats", "category STRING, event_count BIGINT, commission DECIMAL(38, 5)");
+        tables.executeSql("""
+                CREATE TABLE product_changes (
+                  product_id INT, category STRING, commission_rate DECIMAL(4, 3),
+                  append_time TIMESTAMP_LTZ(3) METADATA FROM 'timestamp' VIRTUAL,
+                  version_time AS CAST(FLOOR(append_time TO SECOND) + INTERVAL '2' SECOND AS TIMESTAMP_LTZ(3)),
+                  WATERMARK FOR version_time AS version_time - INTERVAL '0.001' SECOND
+                ) WITH ('connector' = 'kafka', 'topic' = 'products', 'format' = 'json',
+                  'scan.startup.mode' = 'earliest-offset', %s)
+                """.formatted(formatProperties(settings.getConsumerProperties())));
+        tables.executeSql("""
+                CREATE TEMPORARY VIEW products AS
+                SELECT product_id, category, commission_rate, version_time FROM (
+                  SELECT *, ROW_NUMBER() OVER (PARTITION BY product_id ORDER BY version_time DESC) AS row_num
+                  FROM product_changes)
+                WHERE row_num = 1""");
+        tables.executeSql("""
+                CREATE TEMPORARY VIEW categorized_events AS
+                SELECT e.append_time, p.category, e.amount * p.commission_rate AS commission
+                FROM events AS e
+                LEFT JOIN products FOR SYSTEM_TIME AS OF e.append_time AS p ON e.product_id = p.product_id""");
+        statements.addInsertSql("""
+                INSERT INTO category_stats
+                SELECT window_start, window_end, category, COUNT(*), SUM(commission)
+                FROM TABLE(TUMBLE(TABLE categorized_events, DESCRIPTOR(append_time), INTERVAL '1' SECOND))
+                GROUP BY window_start, window_end, category""");
     }
 
     private static void addFraudView(StreamTableEnvironment tables, StreamStatementSet statements, JobSettings settings) {

@@ -21,7 +21,7 @@ final class SpecOptions {
       paramLabel = "NAME",
       description =
           "counts (curio.sql; the default), fraud (with fraud.sql), sellers (with sellers.sql),"
-              + " all, or one view of sellers.sql: bestsellers or seller_totals.")
+              + " all, or one view of sellers.sql: bestsellers, seller_totals or category_stats.")
   private Workload workload = Workload.COUNTS;
 
   @Option(

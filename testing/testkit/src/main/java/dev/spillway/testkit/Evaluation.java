@@ -83,7 +83,7 @@ final class Evaluation {
     rangesByWindow.forEach(oracle::addWindow);
     for (int index = 0; index < windowStarts.size(); index++) {
       List<Event> events =
-          generator.getSpec().workload().hasOverlappingWindows()
+          generator.getSpec().workload().needsEvents()
               ? listValidEvents(rangesByWindow.get(index), generator)
               : List.of();
       recordWindow(checker.checkWindow(windowStarts.get(index), oracle.takeNextTotals(), events));

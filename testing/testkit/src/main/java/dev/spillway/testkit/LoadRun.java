@@ -16,6 +16,7 @@ import dev.spillway.testkit.generator.RemoteShard;
 import dev.spillway.testkit.generator.SendSummary;
 import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.ShardAssignment;
+import dev.spillway.testkit.generator.TableProducer;
 import dev.spillway.testkit.generator.TrailerProducer;
 import dev.spillway.testkit.generator.UnsentRange;
 import dev.spillway.testkit.http.KeyedSubscriberSpec;
@@ -34,6 +35,7 @@ import dev.spillway.testkit.report.WindowTimelines;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.Schedule;
+import dev.spillway.testkit.workload.TableChanges;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
@@ -81,6 +83,7 @@ public final class LoadRun implements Closeable {
   private final ClusterMonitor monitor;
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Shard> shards = new ArrayList<>();
+  private final List<TableProducer> keyedTables = new ArrayList<>();
   private @Nullable TrailerProducer trailer;
   private @Nullable KeyedSubscribers keyedSubscribers;
   private @Nullable RunClock clock;
@@ -140,6 +143,10 @@ public final class LoadRun implements Closeable {
         partitionCount = subscribers.getLast().seekToEnd(index, count, options.stallTimeout());
       }
     }
+    for (TableChanges changes : spec.workload().createTableChanges(spec)) {
+      keyedTables.add(new TableProducer(changes, target, options.stallTimeout()));
+    }
+    TableProducer.loadTables(keyedTables);
     KeyedSubscriberSpec keyed = options.keyedSubscribers();
     if (keyed != null) {
       KeyedLog log =
@@ -189,6 +196,7 @@ public final class LoadRun implements Closeable {
   private void startSending(RunClock runClock) throws IOException {
     clock = runClock;
     subscribers.forEach(subscriber -> subscriber.start(runClock));
+    keyedTables.forEach(table -> table.start(runClock));
     if (keyedSubscribers != null) {
       keyedSubscribers.start(runClock);
     }
@@ -230,6 +238,9 @@ public final class LoadRun implements Closeable {
     SendSummary sent = shards.getFirst().awaitAcknowledgements();
     for (Shard shard : shards.subList(1, shards.size())) {
       sent = sent.merge(shard.awaitAcknowledgements());
+    }
+    for (TableProducer table : keyedTables) {
+      table.finish(checker.getJoinedTables());
     }
     sent.failures().forEach(cause -> violations.add(Violations.Kind.UNACKNOWLEDGED_EVENTS, cause));
     Evaluation evaluation = new Evaluation(getClock(), sent.windows(), shards, checker);
@@ -327,6 +338,7 @@ public final class LoadRun implements Closeable {
   public void close() throws IOException {
     monitor.close();
     subscribers.forEach(Subscriber::close);
+    keyedTables.forEach(TableProducer::close);
     if (keyedSubscribers != null) {
       keyedSubscribers.close();
     }

@@ -4,8 +4,9 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.spillway.testkit.check.ReceiptLog.Receipt;
 import dev.spillway.testkit.context.Target;
-import dev.spillway.testkit.oracle.OverlappingWindowOracle;
+import dev.spillway.testkit.oracle.JoinedTables;
 import dev.spillway.testkit.oracle.Row;
+import dev.spillway.testkit.oracle.ViewOracle;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ExtraView;
@@ -59,7 +60,8 @@ public final class ResultChecker {
   private final ReceiptLog receipts;
   private final DeadLetterLog deadLetters;
 
-  private final Map<View, OverlappingWindowOracle> overlappingOracles;
+  private final JoinedTables joinedTables = new JoinedTables();
+  private final Map<View, ViewOracle> oraclesByView;
   private final NavigableMap<Long, EventCounts> countsBySecondStart = new TreeMap<>();
 
   /**
@@ -90,10 +92,10 @@ public final class ResultChecker {
         Stream.concat(workload.getViews().stream(), extraViews.stream().map(ExtraView::view))
             .toList();
     views = allViews.stream().map(view -> new ViewLog(view, target, violations)).toList();
-    overlappingOracles =
+    oraclesByView =
         allViews.stream()
-            .filter(view -> view.windows().areOverlapping())
-            .collect(toMap(view -> view, OverlappingWindowOracle::create));
+            .filter(View::needsEvents)
+            .collect(toMap(view -> view, view -> ViewOracle.create(view, joinedTables)));
     receipts = new ReceiptLog(allViews, target.nameSuffix(), violations);
     deadLetters = new DeadLetterLog(target.getTableName(), violations);
   }
@@ -101,6 +103,11 @@ public final class ResultChecker {
   /** Also compares the windows of {@code log}, whose view must be one of the workload's. */
   public void addKeyedLog(KeyedLog log) {
     keyedLogs.add(log);
+  }
+
+  /** Returns the tables to which the caller adds all changes, before the first comparison. */
+  public JoinedTables getJoinedTables() {
+    return joinedTables;
   }
 
   /** Returns one log per topic that must be read. */
@@ -143,7 +150,7 @@ public final class ResultChecker {
    * compares them. It must be called for consecutive seconds.
    *
    * @param totals the totals of this second's events
-   * @param events this second's valid events, which only views with overlapping windows need
+   * @param events this second's valid events, if a view {@link View#needsEvents}
    */
   public CheckedWindow checkWindow(long windowStart, WindowTotals totals, List<Event> events)
       throws InterruptedException {
@@ -151,6 +158,7 @@ public final class ResultChecker {
         windowStart,
         new EventCounts(totals.countProcessedEvents(), totals.getBadEventIndexes().size()));
     long secondEnd = windowStart + View.WINDOW_MILLIS;
+    joinedTables.advanceTo(windowStart);
     List<ExpectedWindow> expectedWindows =
         views.parallelStream()
             .flatMap(log -> addSecond(log, secondEnd, totals, events).stream())
@@ -211,7 +219,7 @@ public final class ResultChecker {
   private Optional<ExpectedWindow> addSecond(
       ViewLog log, long secondEnd, WindowTotals second, List<Event> events) {
     View view = log.getView();
-    OverlappingWindowOracle oracle = overlappingOracles.get(view);
+    ViewOracle oracle = oraclesByView.get(view);
     if (oracle != null) {
       return Optional.of(createExpectedWindow(log, secondEnd, oracle.addSecond(secondEnd, events)));
     }

@@ -21,7 +21,7 @@ final class RowParser {
   private final View view;
   private final List<Column> columns = new ArrayList<>();
 
-  /** The names of {@link #columns}, and then those of the two window bounds. */
+  /** The names of {@link #columns}, and then those of the window bounds or the arrival time. */
   private final List<String> members = new ArrayList<>();
 
   private final boolean requiresDeclaredScale;
@@ -35,7 +35,8 @@ final class RowParser {
     columns.addAll(view.keyColumns());
     columns.addAll(view.valueColumns());
     columns.forEach(column -> members.add(column.name()));
-    members.addAll(List.of("window_start", "window_end"));
+    members.addAll(
+        view.isRowStream() ? List.of("arrival_time") : List.of("window_start", "window_end"));
     this.requiresDeclaredScale = requiresDeclaredScale;
   }
 
@@ -59,13 +60,20 @@ final class RowParser {
       require(parser.nextToken() == null, "text after the object");
     }
     require(Integer.bitCount(seenMask) == members.size(), "a column is missing");
+    return new WindowedRow(
+        computeStepStart(),
+        new Row(
+            view.packKey(values), values[keyCount], values[keyCount + 1], values[keyCount + 2]));
+  }
+
+  private long computeStepStart() throws IOException {
+    if (members.size() == columns.size() + 1) {
+      return View.getWindowStart(lastBounds[0]);
+    }
     require(
         view.windows().hasWindow(lastBounds[0], lastBounds[1]),
         "the bounds are not those of a window");
-    return new WindowedRow(
-        lastBounds[1] - view.windows().stepMillis(),
-        new Row(
-            view.packKey(values), values[keyCount], values[keyCount + 1], values[keyCount + 2]));
+    return lastBounds[1] - view.windows().stepMillis();
   }
 
   private void parseBound(int index, String text) {
@@ -76,12 +84,12 @@ final class RowParser {
   }
 
   private long parseValue(Column column, JsonParser parser) throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_NULL && column.canBeNull()) {
+      return Row.NULL;
+    }
     if (column.isString()) {
       require(parser.currentToken() == JsonToken.VALUE_STRING, "expected a string");
       return column.encodeString(parser.getText());
-    }
-    if (parser.currentToken() == JsonToken.VALUE_NULL) {
-      return Row.NULL;
     }
     if (column.type() == Column.Type.INTEGER || column.type() == Column.Type.APPROXIMATE_COUNT) {
       require(parser.currentToken() == JsonToken.VALUE_NUMBER_INT, "expected an integer");
@@ -91,8 +99,10 @@ final class RowParser {
     if (column.type() == Column.Type.APPROXIMATE_PERCENTILE) {
       return Math.round(value.movePointRight(Column.PERCENTILE_SCALE).doubleValue());
     }
-    require(value.scale() == 2 || !requiresDeclaredScale, "expected a decimal of scale 2");
-    return value.movePointRight(2).longValueExact();
+    require(
+        value.scale() == column.getScale() || !requiresDeclaredScale,
+        "expected a decimal of the declared scale");
+    return value.movePointRight(column.getScale()).longValueExact();
   }
 
   private static void require(boolean condition, String message) throws IOException {

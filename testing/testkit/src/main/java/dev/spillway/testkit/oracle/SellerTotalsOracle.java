@@ -6,7 +6,7 @@ import dev.spillway.testkit.workload.View;
 import java.util.List;
 
 /** Each seller's purchases, revenue and distinct buyers since midnight. */
-final class SellerTotalsOracle implements OverlappingWindowOracle {
+final class SellerTotalsOracle implements ViewOracle {
   private static final int ORDERS = 0;
   private static final int REVENUE = 1;
   private static final int BUYERS = 2;

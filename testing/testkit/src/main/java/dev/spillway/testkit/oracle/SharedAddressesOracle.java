@@ -8,7 +8,7 @@ import dev.spillway.testkit.workload.Viewers;
 import java.util.List;
 
 /** The addresses with many distinct buyers. One that a single viewer has cannot be among them. */
-final class SharedAddressesOracle implements OverlappingWindowOracle {
+final class SharedAddressesOracle implements ViewOracle {
   private static final int MIN_BUYER_COUNT = 5;
 
   private final SlidingSeconds<List<Event>> seconds = new SlidingSeconds<>(View.SHARED_ADDRESSES);

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** Each show's exact number of viewers and 95th percentile of dwell times in the window. */
-final class ShowAudienceOracle implements OverlappingWindowOracle {
+final class ShowAudienceOracle implements ViewOracle {
   private static final double FRACTION = 0.95;
 
   /** The audience of the show whose id is the index plus 1. */

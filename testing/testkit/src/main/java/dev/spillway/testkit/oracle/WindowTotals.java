@@ -193,7 +193,7 @@ public final class WindowTotals {
   }
 
   /** Amounts are positive, so a sum of 0 had no input, and SQL makes it NULL. */
-  private static long toNullableSum(long cents) {
+  static long toNullableSum(long cents) {
     return cents == 0 ? Row.NULL : cents;
   }
 }

@@ -27,6 +27,10 @@ public record Column(String name, Type type, List<String> dictionary) {
     INTEGER,
     /** A DECIMAL of scale 2, in cents. */
     DECIMAL,
+    /** A DECIMAL of scale 5, in thousandths of a cent. */
+    COMMISSION,
+    /** The title of a product, as {@link ProductChanges#getTitle} returns it. */
+    TITLE,
     /** A string of 16 lower-case hexadecimal digits. */
     HEXADECIMAL,
     /** A string, as its index in the dictionary. */
@@ -56,7 +60,20 @@ public record Column(String name, Type type, List<String> dictionary) {
   }
 
   public boolean isString() {
-    return type == Type.HEXADECIMAL || type == Type.DICTIONARY || type == Type.IP_ADDRESS;
+    return type == Type.HEXADECIMAL
+        || type == Type.DICTIONARY
+        || type == Type.IP_ADDRESS
+        || type == Type.TITLE;
+  }
+
+  /** Events have no NULL string, but a LEFT JOIN without a row does. */
+  public boolean canBeNull() {
+    return !isString() || type == Type.TITLE || dictionary.equals(ProductChanges.CATEGORIES);
+  }
+
+  /** Returns the scale of a DECIMAL column. */
+  public int getScale() {
+    return type == Type.COMMISSION ? 5 : 2;
   }
 
   /** Returns the long that stands for a value of a string column. */
@@ -64,6 +81,7 @@ public record Column(String name, Type type, List<String> dictionary) {
     long value =
         switch (type) {
           case HEXADECIMAL -> HexFormat.fromHexDigitsToLong(text);
+          case TITLE -> ProductChanges.parseTitle(text);
           case IP_ADDRESS ->
               Integer.toUnsignedLong(
                   ByteBuffer.wrap(Inet4Address.ofLiteral(text).getAddress()).getInt());
@@ -93,7 +111,8 @@ public record Column(String name, Type type, List<String> dictionary) {
       case INTEGER, APPROXIMATE_COUNT -> Long.toString(value);
       case APPROXIMATE_PERCENTILE -> BigDecimal.valueOf(value, PERCENTILE_SCALE).toString();
       case IP_ADDRESS -> Viewers.formatIp((int) value);
-      case DECIMAL -> BigDecimal.valueOf(value, 2).toString();
+      case DECIMAL, COMMISSION -> BigDecimal.valueOf(value, getScale()).toString();
+      case TITLE -> ProductChanges.formatTitle(value);
       case HEXADECIMAL -> HEX.toHexDigits(value);
       case DICTIONARY -> dictionary.get((int) value);
     };

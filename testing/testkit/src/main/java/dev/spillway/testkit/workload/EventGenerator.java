@@ -41,6 +41,11 @@ public final class EventGenerator {
     return schedule;
   }
 
+  /** Returns the first event that is not due before {@code micros}, or else the last one. */
+  Event generateEventAt(long micros) {
+    return generateEvent(Math.min(schedule.countDueEvents(micros), schedule.getEventCount() - 1));
+  }
+
   public Event generateEvent(long index) {
     long id = Hashing.mix(seedBits + index);
     long scheduledMicros = schedule.getScheduledMicros(index);

@@ -56,7 +56,26 @@ public record View(
           Windows.ofHop(Duration.ofMinutes(5)),
           ofInteger("product_id"),
           ofInteger("event_count"),
-          ofInteger("row_num"));
+          ofInteger("row_num"),
+          Column.of("title", Column.Type.TITLE));
+  public static final View CATEGORY_STATS =
+      of(
+          "category_stats",
+          Windows.ofTumble(WINDOW_MILLIS),
+          Column.ofDictionary("category", ProductChanges.CATEGORIES.stream()),
+          ofInteger("event_count"),
+          Column.of("commission", Column.Type.COMMISSION));
+
+  /** A stream of rows, which have an {@code arrival_time} in place of window bounds. */
+  public static final View BLOCKED_PURCHASES =
+      of(
+          "blocked_purchases",
+          Windows.ofTumble(WINDOW_MILLIS),
+          Column.of("event_id", Column.Type.HEXADECIMAL),
+          ofInteger("viewer_id"),
+          ofDecimal("amount"),
+          Column.ofDictionary("reason", BlocklistChanges.REASONS.stream()));
+
   public static final View SHARED_ADDRESSES =
       of(
           "shared_addresses",
@@ -71,6 +90,15 @@ public record View(
 
   private static View of(String topic, Windows windows, Column keyColumn, Column... valueColumns) {
     return new View(topic, List.of(keyColumn), List.of(valueColumns), windows);
+  }
+
+  public boolean isRowStream() {
+    return equals(BLOCKED_PURCHASES);
+  }
+
+  /** Returns whether its oracle needs each event of a second, and not only their totals. */
+  public boolean needsEvents() {
+    return windows.areOverlapping() || equals(CATEGORY_STATS) || isRowStream();
   }
 
   /** Returns the start of the window of {@link #WINDOW_MILLIS} that contains the time. */

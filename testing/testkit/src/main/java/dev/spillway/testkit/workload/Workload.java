@@ -13,10 +13,12 @@ public enum Workload {
   SELLERS,
   /** The views of all three files. */
   ALL,
-  /** Only this sliding top-k of sellers.sql. */
+  /** Only this sliding top-k of sellers.sql. Table products stays empty. */
   BESTSELLERS,
   /** Only this cumulative distinct count of sellers.sql. */
-  SELLER_TOTALS;
+  SELLER_TOTALS,
+  /** Only this join of sellers.sql. */
+  CATEGORY_STATS;
 
   /** The input table of every workload. */
   public static final String TABLE = "events";
@@ -36,11 +38,32 @@ public enum Workload {
       case FRAUD -> COUNTS.listViewsWith(View.SUSPICIOUS_PRODUCTS);
       case SELLERS ->
           COUNTS.listViewsWith(
-              View.SELLER_TOTALS, View.SHOW_AUDIENCE, View.BESTSELLERS, View.SHARED_ADDRESSES);
+              View.SELLER_TOTALS,
+              View.SHOW_AUDIENCE,
+              View.BESTSELLERS,
+              View.CATEGORY_STATS,
+              View.SHARED_ADDRESSES,
+              View.BLOCKED_PURCHASES);
       case ALL -> SELLERS.listViewsWith(View.SUSPICIOUS_PRODUCTS);
       case BESTSELLERS -> List.of(View.BESTSELLERS);
       case SELLER_TOTALS -> List.of(View.SELLER_TOTALS);
+      case CATEGORY_STATS -> List.of(View.CATEGORY_STATS);
     };
+  }
+
+  public boolean needsEvents() {
+    return getViews().stream().anyMatch(View::needsEvents);
+  }
+
+  /** Returns the changes of each keyed table that the load writes. */
+  public List<TableChanges> createTableChanges(LoadSpec spec) {
+    if (!getViews().contains(View.CATEGORY_STATS)) {
+      return List.of();
+    }
+    EventGenerator events = new EventGenerator(spec);
+    return getViews().contains(View.BLOCKED_PURCHASES)
+        ? List.of(new ProductChanges(events), new BlocklistChanges(events))
+        : List.of(new ProductChanges(events));
   }
 
   /** Returns the view that keyed subscribers follow. */

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Compares the incremental oracles with a direct aggregation of each window's events. */
-class OverlappingWindowOracleTest {
+class ViewOracleTest {
   /** Five minutes before midnight, so that the cumulative window restarts. */
   private static final long START = Instant.parse("2030-01-01T23:55:00Z").toEpochMilli();
 
@@ -71,7 +71,8 @@ class OverlappingWindowOracleTest {
                   .toList();
           return IntStream.range(0, 100)
               .mapToObj(
-                  index -> new Row(rows.get(index).key(), rows.get(index).first(), index + 1, 0));
+                  index ->
+                      new Row(rows.get(index).key(), rows.get(index).first(), index + 1, Row.NULL));
         });
   }
 
@@ -106,7 +107,7 @@ class OverlappingWindowOracleTest {
   }
 
   private static void compareWindows(View view, Function<List<Event>, Stream<Row>> query) {
-    OverlappingWindowOracle oracle = OverlappingWindowOracle.create(view);
+    ViewOracle oracle = ViewOracle.create(view, new JoinedTables());
     List<Row> rows = List.of();
     for (int second = 1; second <= SECOND_COUNT; second++) {
       long end = START + 1000L * second;

@@ -1,0 +1,38 @@
+package dev.spillway.testkit.oracle;
+
+import dev.spillway.testkit.workload.Event;
+import dev.spillway.testkit.workload.ProductChanges;
+import dev.spillway.testkit.workload.TableChanges;
+import java.util.List;
+
+/** The events and commission of each category. That of a product without a row is NULL. */
+record CategoryStatsOracle(JoinedTables tables) implements ViewOracle {
+  private static final int EVENTS = 0;
+  private static final int COMMISSION = 1;
+  private static final int COLUMN_COUNT = 2;
+
+  @Override
+  public List<Row> addSecond(long secondEnd, List<Event> events) {
+    KeyedTotals categories = new KeyedTotals(COLUMN_COUNT);
+    for (Event event : events) {
+      int productId = event.productId();
+      long revision = tables.getRevision(ProductChanges.TABLE_NAME, productId);
+      boolean hasRow = revision != TableChanges.DELETED;
+      int index =
+          categories.addKey(hasRow ? ProductChanges.getCategory(productId, revision) : Row.NULL);
+      categories.addValue(index, EVENTS, 1);
+      long rate = hasRow ? ProductChanges.getCommissionPerMille(productId, revision) : 0;
+      categories.addValue(index, COMMISSION, event.amountCents() * rate);
+    }
+    return categories
+        .streamIndexes()
+        .mapToObj(
+            index ->
+                new Row(
+                    categories.getKey(index),
+                    categories.getTotal(index, EVENTS),
+                    WindowTotals.toNullableSum(categories.getTotal(index, COMMISSION)),
+                    0))
+        .toList();
+  }
+}
