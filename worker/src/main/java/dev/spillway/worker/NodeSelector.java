@@ -14,7 +14,7 @@ final class NodeSelector {
   private static final int MAX_FAILED_NODE_COUNT = 4;
 
   private final long workerId;
-  private final String firstNode;
+  private final @Nullable String firstNode;
   private final List<String> failedNodes = new ArrayList<>();
   private final List<String> borrowers = new ArrayList<>();
   private List<String> liveNodes;
@@ -24,7 +24,7 @@ final class NodeSelector {
   /** The first of {@code nodes} has requested the worker. */
   NodeSelector(long workerId, List<String> nodes) {
     this.workerId = workerId;
-    firstNode = nodes.getFirst();
+    firstNode = nodes.isEmpty() ? null : nodes.getFirst();
     liveNodes = nodes;
   }
 

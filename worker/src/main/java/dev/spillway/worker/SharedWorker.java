@@ -3,12 +3,16 @@ package dev.spillway.worker;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -32,63 +36,96 @@ final class SharedWorker {
 
   private final long workerId;
   private final NodeSelector selector;
-  private final Watchdog watchdog;
+  private final NodeDialer dialer;
+  private final List<String> nodes;
+  private final @Nullable SharedProcess sharedProcess;
+  private final Set<BlockingConnection> sockets = ConcurrentHashMap.newKeySet();
   private final WorkerLease lease = new WorkerLease();
 
   /** Bounded by the routers' credits. */
   private final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
 
+  private volatile boolean isStopped;
   private boolean hasPlan;
   private boolean hasBorrowerThreads;
 
-  /** Without a session, no node accepts the worker and it must exit. */
+  /** Without a session, the worker is stopped or no node accepts it. */
   private record Delivery(
       @Nullable WorkerSession session, RouterMessage message, long arrivalNanos) {}
 
-  SharedWorker(long workerId, NodeSelector selector, Watchdog watchdog) {
+  /**
+   * Creates a worker that belongs to the first of {@code nodes}.
+   *
+   * @param sharedProcess null if no other worker runs in this process
+   */
+  SharedWorker(
+      long workerId, NodeDialer dialer, List<String> nodes, @Nullable SharedProcess sharedProcess) {
     this.workerId = workerId;
-    this.selector = selector;
-    this.watchdog = watchdog;
+    this.dialer = dialer;
+    this.nodes = nodes;
+    this.sharedProcess = sharedProcess;
+    selector = new NodeSelector(workerId, nodes);
   }
 
-  /** Returns when the process must exit. */
-  void run() throws InterruptedException {
-    startReader(ExecutorRole.OWNED);
-    while (true) {
-      Delivery delivery = takeDelivery();
-      WorkerSession session = delivery.session();
-      if (session == null) {
-        return;
+  /** Returns when the worker has ended. The result is false if user code has failed. */
+  boolean run() throws InterruptedException {
+    Watchdog watchdog = new Watchdog(dialer, nodes, sharedProcess, /* isTraining= */ false);
+    startReader(watchdog, ExecutorRole.OWNED);
+    watchdog.start();
+    try {
+      while (true) {
+        Delivery delivery = takeDelivery(watchdog);
+        WorkerSession session = delivery.session();
+        if (session == null || isStopped) {
+          return true;
+        }
+        watchdog.deliverMessage(session, delivery.message(), delivery.arrivalNanos());
+        if (session.isFinished()) {
+          return delivery.message() instanceof RouterMessage.Retire;
+        }
+        hasPlan |= session.hasPlan();
       }
-      watchdog.deliverMessage(session, delivery.message(), delivery.arrivalNanos());
-      if (session.isFinished()) {
-        return;
-      }
-      hasPlan |= session.hasPlan();
+    } finally {
+      watchdog.stop();
+      stop();
     }
   }
 
+  /** Makes the worker leave a node that is not among {@code liveNodes}. Thread-safe. */
+  void setLiveNodes(List<String> liveNodes) {
+    selector.setLiveNodes(liveNodes);
+  }
+
+  /** Closes all connections, and ends {@link #run} after the current task. Thread-safe. */
+  void stop() {
+    isStopped = true;
+    for (BlockingConnection socket : sockets) {
+      socket.close();
+    }
+    inbox.add(new Delivery(null, new RouterMessage.Retire(), 0));
+  }
+
   /** One lambda serves both roles, because the AOT cache holds only those that training has run. */
-  private void startReader(ExecutorRole role) {
+  private void startReader(Watchdog watchdog, ExecutorRole role) {
     Thread.ofPlatform()
         .daemon()
         .name("router-reader")
         .start(
             () -> {
               if (role == ExecutorRole.OWNED) {
-                serveOwners();
+                serveOwners(watchdog);
               } else {
-                serveBorrowers();
+                serveBorrowers(watchdog);
               }
             });
   }
 
-  private Delivery takeDelivery() throws InterruptedException {
+  private Delivery takeDelivery(Watchdog watchdog) throws InterruptedException {
     Delivery delivery = inbox.poll();
     if (delivery == null && hasPlan && !hasBorrowerThreads) {
       delivery = inbox.poll(IDLE_BEFORE_LENDING_NANOS, NANOSECONDS);
       if (delivery == null) {
-        startBorrowerThreads();
+        startBorrowerThreads(watchdog);
       }
     }
     while (delivery == null) {
@@ -98,60 +135,75 @@ final class SharedWorker {
     return delivery;
   }
 
-  private void startBorrowerThreads() {
+  private void startBorrowerThreads(Watchdog watchdog) {
     hasBorrowerThreads = true;
     for (int index = 1; index < ExecutorRole.MAX_ROUTERS_PER_WORKER; index++) {
-      startReader(ExecutorRole.BORROWED);
+      startReader(watchdog, ExecutorRole.BORROWED);
     }
   }
 
-  private void serveOwners() {
+  private void serveOwners(Watchdog watchdog) {
     try {
-      for (String node = selector.selectOwner(); node != null; node = selector.selectOwner()) {
-        try {
-          serveNode(node, ExecutorRole.OWNED);
-        } catch (IOException e) {
-          System.err.println("Worker " + workerId + " has no connection to " + node + ": " + e);
-        }
+      String node;
+      while (!isStopped && (node = selector.selectOwner()) != null) {
+        serveNode(watchdog, node, ExecutorRole.OWNED);
       }
     } finally {
+      // The messages that have arrived are still handled.
       inbox.add(new Delivery(null, new RouterMessage.Retire(), 0));
     }
   }
 
-  private void serveBorrowers() {
-    while (true) {
+  private void serveBorrowers(Watchdog watchdog) {
+    while (!isStopped) {
       String node = selector.claimBorrower();
       if (node != null) {
-        try {
-          serveNode(node, ExecutorRole.BORROWED);
-        } catch (IOException e) {
-          System.err.println("Worker " + workerId + " cannot be lent to " + node + ": " + e);
-        }
+        serveNode(watchdog, node, ExecutorRole.BORROWED);
         selector.releaseBorrower(node);
       }
       LockSupport.parkNanos(REDIAL_DELAY_NANOS);
     }
   }
 
-  private void serveNode(String node, ExecutorRole role) throws IOException {
-    try (BlockingConnection socket = WorkerMain.connect(node)) {
-      socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
-      SocketConnection router = new SocketConnection(socket);
-      WorkerSession session = watchdog.createSession(new Hello(workerId, role), lease, router);
-      session.start();
-      if (role == ExecutorRole.OWNED) {
-        selector.setOwnerConnection(router);
-        lease.setOwner(router);
-      }
-      for (ByteBuffer bytes = socket.receive(); bytes != null; bytes = socket.receive()) {
-        if (role == ExecutorRole.OWNED) {
-          selector.forgetFailures();
+  private void serveNode(Watchdog watchdog, String node, ExecutorRole role) {
+    try (BlockingConnection socket = dialer.connect(node)) {
+      sockets.add(socket);
+      try {
+        if (!isStopped) {
+          readMessages(watchdog, socket, role);
         }
-        RouterMessage message = RouterMessage.decode(bytes);
-        long arrivalNanos = System.nanoTime();
-        lease.recordArrival(router, message, arrivalNanos);
-        inbox.add(new Delivery(session, message, arrivalNanos));
+      } finally {
+        sockets.remove(socket);
+      }
+    } catch (IOException e) {
+      if (!isStopped) {
+        String problem = role == ExecutorRole.OWNED ? "has no connection" : "cannot be lent";
+        System.err.println("Worker " + workerId + " " + problem + " to " + node + ": " + e);
+      }
+    }
+  }
+
+  private void readMessages(Watchdog watchdog, BlockingConnection socket, ExecutorRole role)
+      throws IOException {
+    socket.setReceiveTimeout(ROUTER_TIMEOUT_MILLIS);
+    SocketConnection router = new SocketConnection(socket);
+    WorkerSession session = watchdog.createSession(new Hello(workerId, role), lease, router);
+    session.start();
+    if (role == ExecutorRole.OWNED) {
+      selector.setOwnerConnection(router);
+      lease.setOwner(router);
+    }
+    for (ByteBuffer bytes = socket.receive(); bytes != null; bytes = socket.receive()) {
+      if (role == ExecutorRole.OWNED) {
+        selector.forgetFailures();
+      }
+      RouterMessage message = RouterMessage.decode(bytes);
+      long arrivalNanos = System.nanoTime();
+      lease.recordArrival(router, message, arrivalNanos);
+      inbox.add(new Delivery(session, message, arrivalNanos));
+      // A retired worker must not dial another owner.
+      if (message instanceof RouterMessage.Retire) {
+        selector.setLiveNodes(List.of());
       }
     }
   }

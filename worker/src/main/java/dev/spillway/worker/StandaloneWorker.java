@@ -8,7 +8,6 @@ import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -39,14 +38,16 @@ public final class StandaloneWorker {
       Path directory = JarCache.createIn(JarCache.getDefaultCacheDirectory()).directory();
       System.setProperty(JarCache.DIRECTORY_PROPERTY, directory.toString());
     }
-    List<String> arguments = new ArrayList<>(nodes);
-    arguments.addAll(0, List.of("worker", Long.toString(credential.getWorkerId())));
-    WorkerMain.runExecutor(arguments.toArray(new String[0]), credential);
+    var _ =
+        new SharedWorker(credential.getWorkerId(), new NodeDialer(credential), nodes, null).run();
+    // User code may have started threads that would keep the process alive.
+    System.exit(0);
   }
 
   private static Credential redeemTicket(String node, Credential ticket) throws IOException {
     TicketExchange exchange = new TicketExchange(ticket);
-    try (BlockingConnection socket = WorkerMain.connect(node, ticket, exchange.createRequest())) {
+    try (BlockingConnection socket =
+        new NodeDialer(ticket).connect(node, exchange.createRequest())) {
       socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
       ByteBuffer response = socket.receive();
       if (response == null) {

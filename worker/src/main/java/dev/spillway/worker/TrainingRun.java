@@ -1,25 +1,34 @@
 package dev.spillway.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.spillway.codec.WireReader;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Connection;
+import dev.spillway.transport.blocking.BlockingConnection;
+import dev.spillway.transport.security.Credential;
+import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.MessageParts;
+import dev.spillway.worker.protocol.ProcessControl;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the deployed plans on synthetic input, so that the AOT cache holds the classes and method
  * profiles that a worker needs, those of the UDFs included.
  */
-final class TrainingRun implements Connection {
+public final class TrainingRun implements Connection {
   private static final int TOTAL_WARM_UP_MILLIS = 400;
   private static final int TASK_COUNT = 20;
   private static final int TASK_RECORD_COUNT = 500;
@@ -27,7 +36,35 @@ final class TrainingRun implements Connection {
 
   private TrainingRun() {}
 
-  static void run(Path planFile, Watchdog watchdog) throws IOException {
+  /** Returns the file with the reason, if any, why the plans need a process per worker. */
+  public static Path getConflictFile(Path planFile) {
+    return Path.of(planFile + ".conflict");
+  }
+
+  static void run(Path planFile, String node) throws IOException, InterruptedException {
+    String credential = System.getenv(WorkerMain.TRAINING_CREDENTIAL_VARIABLE);
+    NodeDialer dialer = new NodeDialer(Credential.decode(credential));
+    AtomicReference<@Nullable String> conflict = new AtomicReference<>();
+    SharedProcess sharedProcess =
+        new SharedProcess(
+            (reason, isPermanent) -> conflict.compareAndSet(null, isPermanent ? reason : null));
+    // With no node to dial, a worker loads its classes and returns.
+    byte[] command = (ProcessControl.START + " " + credential).getBytes(UTF_8);
+    new WorkerGroup(1, sharedProcess, System.out).run(new ByteArrayInputStream(command));
+    try (BlockingConnection socket = dialer.connect(node)) {
+      socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
+      new SocketConnection(socket).close();
+    }
+    Watchdog watchdog = new Watchdog(dialer, List.of(node), sharedProcess, /* isTraining= */ true);
+    watchdog.start();
+    runPlans(planFile, watchdog);
+    String reason = conflict.get();
+    if (reason != null) {
+      Files.writeString(getConflictFile(planFile), reason);
+    }
+  }
+
+  private static void runPlans(Path planFile, Watchdog watchdog) throws IOException {
     List<TablePlan> plans =
         new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
     WorkerSession session =

@@ -2,20 +2,26 @@ package dev.spillway.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
 import dev.spillway.worker.WorkerSession.Evaluation;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
+import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.jar.JarDownloader;
+import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.jar.UdfFailures;
 import dev.spillway.worker.jar.UdfInitializers;
+import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +49,6 @@ final class Watchdog implements TaskClock {
   /** No view's task runs during a warm-up, so a longer initializer is left to the first task. */
   private static final long WARM_UP_INITIALIZER_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
 
-  private static final int FAILURE_EXIT_CODE = 3;
-
-  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final Thread taskThread = Thread.currentThread();
   private final UdfLoader udfs;
   private final MirrorSource mirrors;
@@ -54,17 +57,38 @@ final class Watchdog implements TaskClock {
   private final AtomicLong nativeWaitNanos = new AtomicLong();
 
   private volatile @Nullable WorkerSession session;
+  private volatile boolean isStopped;
 
-  Watchdog(JarDownloader jars, MirrorSource mirrors, boolean isTraining) {
-    this.mirrors = mirrors;
-    udfs = new ExecutorUdfLoader(jars, () -> !isTraining && isRunningTask());
-    threads.setThreadContentionMonitoringEnabled(true);
+  /** Loads at the first use, which a worker overlaps with its handshake. */
+  private static final class Threads {
+    static final ThreadMXBean BEAN = ManagementFactory.getThreadMXBean();
+  }
+
+  /** {@code sharedProcess} is null if no other executor runs in this process. */
+  Watchdog(
+      NodeDialer dialer,
+      List<String> nodes,
+      @Nullable SharedProcess sharedProcess,
+      boolean isTraining) {
+    mirrors = new ExecutorMirrors(nodes, dialer, isTraining);
+    JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
+    udfs =
+        new ExecutorUdfLoader(
+            new JarDownloader(cache, nodes, dialer),
+            () -> !isTraining && isRunningTask(),
+            sharedProcess);
   }
 
   /** Starts to watch the thread that created this object. */
   void start() {
+    Threads.BEAN.setThreadContentionMonitoringEnabled(true);
     Thread.ofPlatform().daemon().name("watchdog").start(this::watchEvaluations);
     Runtime.getRuntime().addShutdownHook(new Thread(this::reportExit, "exit-reporter"));
+  }
+
+  /** Ends the watch. Requires that no evaluation is running. */
+  void stop() {
+    isStopped = true;
   }
 
   /** Creates a session whose messages the watched thread handles. Thread-safe. */
@@ -107,24 +131,24 @@ final class Watchdog implements TaskClock {
 
   @Override
   public long getCpuNanos() {
-    return threads.getCurrentThreadCpuTime();
+    return Threads.BEAN.getCurrentThreadCpuTime();
   }
 
   @Override
   public long getWaitNanos() {
-    long waitedMillis = threads.getThreadInfo(taskThread.threadId()).getWaitedTime();
+    long waitedMillis = Threads.BEAN.getThreadInfo(taskThread.threadId()).getWaitedTime();
     return MILLISECONDS.toNanos(waitedMillis) + nativeWaitNanos.get();
   }
 
   private void watchEvaluations() {
-    while (true) {
+    while (!isStopped) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
       WorkerSession current = session;
       Evaluation evaluation = current == null ? null : current.getEvaluation();
       if (current != null && evaluation != null && isHung(current, evaluation)) {
         String reason = "the evaluation ran longer than " + evaluation.getTimeoutMillis() + " ms";
         current.reportFailure(evaluation, reason, taskThread.getStackTrace());
-        Runtime.getRuntime().halt(FAILURE_EXIT_CODE);
+        Runtime.getRuntime().halt(ExitCodes.FAILED);
       }
     }
   }
@@ -133,7 +157,7 @@ final class Watchdog implements TaskClock {
   private boolean isHung(WorkerSession current, Evaluation evaluation) {
     long initializerTimeoutNanos =
         evaluation.isTask() ? INITIALIZER_TIMEOUT_NANOS : WARM_UP_INITIALIZER_TIMEOUT_NANOS;
-    long cpuNanos = threads.getThreadCpuTime(taskThread.threadId());
+    long cpuNanos = Threads.BEAN.getThreadCpuTime(taskThread.threadId());
     long stepCount = evaluation.getStepCount();
     long stageNumber = evaluation.getStageNumber();
     long workNumber = evaluation.getWorkNumber();
@@ -146,8 +170,8 @@ final class Watchdog implements TaskClock {
     while (Math.max(stepNanos - initializerNanos, observedStepNanos / RUNNABLE_TIMEOUT_FACTOR)
         < MILLISECONDS.toNanos(evaluation.getTimeoutMillis())) {
       LockSupport.parkNanos(CHECK_INTERVAL_NANOS);
-      long usedCpuNanos = threads.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
-      ThreadInfo thread = threads.getThreadInfo(taskThread.threadId());
+      long usedCpuNanos = Threads.BEAN.getThreadCpuTime(taskThread.threadId()) - cpuNanos;
+      ThreadInfo thread = Threads.BEAN.getThreadInfo(taskThread.threadId());
       if (!evaluation.equals(current.getEvaluation())) {
         return false;
       }

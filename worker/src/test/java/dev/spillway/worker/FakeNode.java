@@ -10,6 +10,7 @@ import dev.spillway.transport.netty.NettyTransport;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.process.WorkerProcess;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
 
 /** A node's internal port, whose workers and launchers a test serves by hand. */
 final class FakeNode implements AutoCloseable {
@@ -48,6 +50,15 @@ final class FakeNode implements AutoCloseable {
 
   static WorkerCommand createCommand(List<Path> udfJars, Path cacheDirectory) throws IOException {
     return new WorkerCommand(udfJars, cacheDirectory, SECRET, null);
+  }
+
+  /** Starts a worker in a process of its own. */
+  static Process startWorker(
+      WorkerCommand command, long workerId, List<Address> nodes, @Nullable String cpus)
+      throws IOException {
+    WorkerProcess process = command.startWorkerProcess(1, cpus, _ -> {});
+    process.startWorker(workerId, nodes);
+    return process.getProcess();
   }
 
   Peer awaitWorker() throws InterruptedException {

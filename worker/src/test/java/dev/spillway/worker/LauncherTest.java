@@ -143,7 +143,14 @@ class LauncherTest {
     node = new FakeNode();
     LauncherConfig config =
         new LauncherConfig(
-            List.of(node.address), maxWorkers, null, delayMillis, delayMillis, FaultPlan.NONE, "a");
+            List.of(node.address),
+            maxWorkers,
+            4,
+            null,
+            delayMillis,
+            delayMillis,
+            FaultPlan.NONE,
+            "a");
     launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory), platform);
     launcher.start();
     return node.awaitLauncher();

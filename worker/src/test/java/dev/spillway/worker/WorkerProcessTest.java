@@ -55,7 +55,7 @@ class WorkerProcessTest {
   @BeforeEach
   void startNode() throws IOException {
     node = new FakeNode();
-    command = FakeNode.createCommand(List.of(writeUdfJar()), directory);
+    command = FakeNode.createCommand(List.of(writeUdfJar(directory)), directory);
   }
 
   @AfterEach
@@ -141,7 +141,7 @@ class WorkerProcessTest {
   @Test
   void lendsItselfToAnotherNodeAndReturnsWhenThatSendsNothing() throws Exception {
     try (FakeNode otherNode = new FakeNode()) {
-      process = command.startWorker(5, List.of(node.address, otherNode.address), null);
+      process = FakeNode.startWorker(command, 5, List.of(node.address, otherNode.address), null);
       Peer owner = node.awaitWorker();
       owner.receiveWorkerMessage();
       owner.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN).encode());
@@ -198,7 +198,8 @@ class WorkerProcessTest {
   @Test
   void reportsAMissingUdfAsAFailureOfThePlan() throws Exception {
     process =
-        FakeNode.createCommand(List.of(), directory).startWorker(1, List.of(node.address), null);
+        FakeNode.startWorker(
+            FakeNode.createCommand(List.of(), directory), 1, List.of(node.address), null);
     Peer worker = node.awaitWorker();
     worker.receiveWorkerMessage();
     worker.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN).encode());
@@ -210,7 +211,7 @@ class WorkerProcessTest {
   @Test
   void dialsTheNextNodeAfterACloseAndExitsWhenTheLastIsSilent() throws Exception {
     try (FakeNode otherNode = new FakeNode()) {
-      process = command.startWorker(5, List.of(node.address, otherNode.address), null);
+      process = FakeNode.startWorker(command, 5, List.of(node.address, otherNode.address), null);
       node.awaitWorker().connection.close();
       assertThat(otherNode.awaitWorker().receiveWorkerMessage())
           .isEqualTo(new Hello(5, ExecutorRole.OWNED));
@@ -221,8 +222,11 @@ class WorkerProcessTest {
   @Test
   void exitsWhenItsCredentialIsRefused() throws Exception {
     process =
-        new WorkerCommand(List.of(), directory, ClusterSecret.LOOPBACK_DEFAULT, null)
-            .startWorker(1, List.of(node.address), null);
+        FakeNode.startWorker(
+            new WorkerCommand(List.of(), directory, ClusterSecret.LOOPBACK_DEFAULT, null),
+            1,
+            List.of(node.address),
+            null);
     assertExited();
   }
 
@@ -537,7 +541,7 @@ class WorkerProcessTest {
   private Peer startReadyWorker(@Nullable String cpus) throws Exception {
     // The training run needs jars, so here this only selects the compiler options.
     command.prepareWorkers(List.of(PLAN), node.address, null);
-    process = command.startWorker(1, List.of(node.address), cpus);
+    process = FakeNode.startWorker(command, 1, List.of(node.address), cpus);
     Peer worker = node.awaitWorker();
     assertThat(worker.receiveWorkerMessage()).isEqualTo(new Hello(1, ExecutorRole.OWNED));
     worker.connection.send(new RouterMessage.LoadPlan(1, 10, PLAN).encode());
@@ -550,7 +554,7 @@ class WorkerProcessTest {
     assertThat(process.waitFor(FakeNode.TIMEOUT_SECONDS, SECONDS)).isTrue();
   }
 
-  private static void sendTask(
+  static void sendTask(
       Peer worker, long taskId, int timeoutMillis, boolean isIsolated, String... actions) {
     RecordBatchWriter writer = new RecordBatchWriter(0);
     for (String action : actions) {
@@ -565,7 +569,7 @@ class WorkerProcessTest {
             .encode());
   }
 
-  private static TablePlan compilePlan(String methodName) {
+  static TablePlan compilePlan(String methodName) {
     return compilePlan(methodName, "perform(command)");
   }
 
@@ -592,7 +596,7 @@ class WorkerProcessTest {
     return catalog.getTablePlan(catalog.tables().getFirst());
   }
 
-  private Path writeUdfJar() throws IOException {
+  static Path writeUdfJar(Path directory) throws IOException {
     Files.writeString(directory.resolve("versioned.txt"), "17");
     Path jar = directory.resolve("udfs.jar");
     ToolProvider.findFirst("jar")

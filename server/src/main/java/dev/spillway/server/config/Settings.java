@@ -99,6 +99,8 @@ public final class Settings {
 
   public static final Setting<Integer> LAUNCHER_MAX_WORKERS =
       defineWorkerCount("launcher.max-workers");
+  public static final Setting<Long> WORKERS_PER_PROCESS =
+      define("launcher.workers-per-process", createLongParser(1, 256));
   public static final Setting<String> LAUNCHER_CPUS =
       define("launcher.worker-cpus", ValueParsers::parseCpuList);
   public static final Setting<String> LAUNCHER_COMMAND = define("launcher.command", text -> text);

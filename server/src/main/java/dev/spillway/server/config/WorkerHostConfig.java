@@ -48,6 +48,10 @@ public record WorkerHostConfig(
         new LauncherConfig(
             process.seeds(),
             configuration.get(LAUNCHER_MAX_WORKERS, LauncherConfig.getDefaultMaxWorkers()),
+            configuration
+                .find(Settings.WORKERS_PER_PROCESS)
+                .map(Long::intValue)
+                .orElseGet(LauncherConfig::getDefaultWorkersPerProcess),
             configuration.find(LAUNCHER_CPUS).orElse(null),
             minDelayMillis,
             maxDelayMillis,

@@ -1,5 +1,7 @@
 package dev.spillway.systemtest;
 
+import java.util.Objects;
+import dev.spillway.worker.process.WorkerProcess;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -40,41 +42,41 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the time from a worker's spawn to useful speed, on the load generator's events. It plays
- * the router itself. See docs/reshaping.md for the command.
+ * Measures how long the workers of one host need from their spawn to full speed, with a backlog of
+ * the load generator's events. It plays the routers itself. Arguments:
+ *
+ * <pre>PORT WORKER_CPUS WORKER_COUNT WORKERS_PER_PROCESS UDF_JAR SQL_FILE...</pre>
  */
 public final class WorkerStartUpBenchmark {
-  private static final int RUN_COUNT = 5;
-  private static final int TASK_COUNT = 200;
-  private static final int EARLY_TASK_COUNT = 50;
+  private static final int RUN_COUNT = 7;
+  private static final int TASK_COUNT = 150;
+  private static final int EARLY_TASK_COUNT = 25;
   private static final int BATCH_RECORD_COUNT = 40;
   private static final int TASK_BATCH_COUNT = 12;
 
-  /** A worker is useful from the first task that takes at most this multiple of its final time. */
-  private static final double USEFUL_FACTOR = 2;
-
-  private final BlockingQueue<Connection> connections = new LinkedBlockingQueue<>();
-  private final BlockingQueue<ByteBuffer> messages = new LinkedBlockingQueue<>();
   private final List<List<BatchRange>> tasks = generateTasks();
+  private final BlockingQueue<Timeline> timelines = new LinkedBlockingQueue<>();
+  private final RouterMessage.LoadPlan planRequest;
+  private volatile long spawnNanos;
 
-  /**
-   * Times in milliseconds since the spawn; cpuMillis is that of the whole process for all tasks.
-   */
+  /** Means over the workers. Times are in milliseconds since the spawn. */
   private record Run(
       double helloMillis,
       double readyMillis,
-      double usefulMillis,
+      double firstResultMillis,
       double earlyTasksMillis,
-      double cpuMillis,
+      double allTasksMillis,
       double nonTaskCpuMillis,
       double finalNanosPerRecord) {}
 
-  private WorkerStartUpBenchmark() {}
+  private WorkerStartUpBenchmark(TablePlan plan) {
+    planRequest = new RouterMessage.LoadPlan(1, 0, plan);
+  }
 
-  /** Arguments: port, worker CPU list, warm-up in ms, "aot" or "none", UDF jar, SQL files. */
   public static void main(String[] arguments) throws Exception {
     Address address = new Address("127.0.0.1", Integer.parseInt(arguments[0]));
-    String cpus = arguments[1];
+    int workerCount = Integer.parseInt(arguments[2]);
+    int workersPerProcess = Integer.parseInt(arguments[3]);
     Path udfJar = Path.of(arguments[4]);
     Path cacheDirectory = Files.createTempDirectory("worker-cache");
     List<String> jarHashes = JarCache.createIn(cacheDirectory).importJars(List.of(udfJar));
@@ -82,18 +84,16 @@ public final class WorkerStartUpBenchmark {
         compilePlan(udfJar, jarHashes, List.of(arguments).subList(5, arguments.length));
     ClusterSecret secret = ClusterSecret.LOOPBACK_DEFAULT;
     WorkerCommand command = new WorkerCommand(List.of(udfJar), cacheDirectory, secret, null);
-    WorkerStartUpBenchmark benchmark = new WorkerStartUpBenchmark();
+    WorkerStartUpBenchmark benchmark = new WorkerStartUpBenchmark(plan);
     TransportSettings settings = new TransportSettings(0, address, address, secret, null);
     try (NettyTransport transport =
         new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace)) {
       transport.bind((connection, _) -> benchmark.accept(connection), benchmark::accept);
-      if (arguments[3].equals("aot")) {
-        command.prepareWorkers(List.of(plan), address, null);
-      }
-      var request = new RouterMessage.LoadPlan(1, Integer.parseInt(arguments[2]), plan);
+      command.prepareWorkers(List.of(plan), address, null);
       List<Run> runs = new ArrayList<>();
       for (int index = 0; index < RUN_COUNT; index++) {
-        runs.add(benchmark.measureRun(command, address, cpus, request));
+        runs.add(
+            benchmark.measureRun(command, address, arguments[1], workerCount, workersPerProcess));
       }
       printRuns(runs);
     } finally {
@@ -106,47 +106,103 @@ public final class WorkerStartUpBenchmark {
   }
 
   private Run measureRun(
-      WorkerCommand command, Address address, String cpus, RouterMessage.LoadPlan request)
+      WorkerCommand command, Address address, String cpus, int workerCount, int workersPerProcess)
       throws IOException, InterruptedException {
-    connections.clear();
-    long spawnNanos = System.nanoTime();
-    Process process = command.startWorker(1, List.of(address), cpus);
+    spawnNanos = System.nanoTime();
+    List<WorkerProcess> processes = new ArrayList<>();
     try {
-      awaitMessage();
-      double helloMillis = getMillisSince(spawnNanos);
-      Connection worker = connections.remove();
-      worker.send(request.encode());
-      awaitMessage();
-      double[] startMillis = new double[TASK_COUNT];
-      double[] cpuNanos = new double[TASK_COUNT];
-      for (int index = 0; index < TASK_COUNT; index++) {
-        startMillis[index] = getMillisSince(spawnNanos);
-        worker.send(
-            new RouterMessage.RunTask(1, 1, 10_000, false, 1 << 24, tasks.get(index)).encode());
-        cpuNanos[index] =
-            (double) ((WorkerMessage.TaskCompleted) awaitMessage()).times().costNanos();
+      for (int index = 0; index < workerCount; index++) {
+        if (index % workersPerProcess == 0) {
+          processes.add(command.startWorkerProcess(workersPerProcess, cpus, _ -> {}));
+        }
+        processes.getLast().startWorker(index + 1, List.of(address));
       }
-      double finalNanos = getMedian(Arrays.stream(cpuNanos).skip(TASK_COUNT * 3 / 4));
-      int usefulIndex = 0;
-      while (cpuNanos[usefulIndex] > USEFUL_FACTOR * finalNanos) {
-        usefulIndex++;
+      List<Timeline> finished = new ArrayList<>();
+      while (finished.size() < workerCount) {
+        finished.add(Objects.requireNonNull(timelines.poll(60, TimeUnit.SECONDS), "a timeout"));
       }
-      double cpuMillis = (double) process.info().totalCpuDuration().orElseThrow().toMillis();
+      double cpuMillis = 0;
+      for (WorkerProcess process : processes) {
+        cpuMillis += (double) process.getProcess().info().totalCpuDuration().orElseThrow().toMillis();
+      }
       return new Run(
-          helloMillis,
-          startMillis[0],
-          startMillis[usefulIndex],
-          startMillis[EARLY_TASK_COUNT],
-          cpuMillis,
-          cpuMillis - Arrays.stream(cpuNanos).sum() / 1e6,
-          finalNanos / (BATCH_RECORD_COUNT * TASK_BATCH_COUNT));
+          getMean(finished, timeline -> timeline.helloMillis),
+          getMean(finished, timeline -> timeline.readyMillis),
+          getMean(finished, timeline -> timeline.resultMillis[0]),
+          getMean(finished, timeline -> timeline.resultMillis[EARLY_TASK_COUNT - 1]),
+          getMean(finished, timeline -> timeline.resultMillis[TASK_COUNT - 1]),
+          cpuMillis / workerCount
+              - getMean(finished, timeline -> Arrays.stream(timeline.cpuNanos).sum() / 1e6),
+          getMean(finished, Timeline::getFinalNanosPerRecord));
     } finally {
-      process.destroyForcibly().waitFor();
+      for (WorkerProcess process : processes) {
+        process.getProcess().destroyForcibly().waitFor();
+      }
     }
   }
 
-  private static double getMillisSince(long startNanos) {
-    return (System.nanoTime() - startNanos) / 1e6;
+  private ConnectionListener accept(Connection connection) {
+    return new Timeline(connection);
+  }
+
+  /** Keeps two tasks at one worker, and notes the times of its messages. */
+  private final class Timeline implements ConnectionListener {
+    final Connection worker;
+    final double[] resultMillis = new double[TASK_COUNT];
+    final double[] cpuNanos = new double[TASK_COUNT];
+    double helloMillis;
+    double readyMillis;
+    int sentCount;
+
+    Timeline(Connection worker) {
+      this.worker = worker;
+    }
+
+    @Override
+    public void onMessage(ByteBuffer bytes) {
+      double millis = (System.nanoTime() - spawnNanos) / 1e6;
+      switch (WorkerMessage.decode(bytes)) {
+        case WorkerMessage.Hello _ -> {
+          helloMillis = millis;
+          worker.send(planRequest.encode());
+        }
+        case WorkerMessage.PlanReady _ -> {
+          readyMillis = millis;
+          sendTask();
+          sendTask();
+        }
+        case WorkerMessage.TaskCompleted result -> {
+          resultMillis[(int) result.taskId()] = millis;
+          cpuNanos[(int) result.taskId()] = (double) result.times().costNanos();
+          sendTask();
+          if (result.taskId() == TASK_COUNT - 1) {
+            timelines.add(this);
+          }
+        }
+        case WorkerMessage.TaskRunning _ -> {}
+        case WorkerMessage other -> throw new IllegalStateException("the worker sent " + other);
+      }
+    }
+
+    @Override
+    public void onClose() {}
+
+    double getFinalNanosPerRecord() {
+      return getMedian(Arrays.stream(cpuNanos).skip(TASK_COUNT * 3 / 4))
+          / (BATCH_RECORD_COUNT * TASK_BATCH_COUNT);
+    }
+
+    private void sendTask() {
+      if (sentCount < TASK_COUNT) {
+        List<BatchRange> ranges = tasks.get(sentCount);
+        worker.send(
+            new RouterMessage.RunTask(sentCount++, 1, 10_000, false, 1 << 24, ranges).encode());
+      }
+    }
+  }
+
+  private static double getMean(List<Timeline> timelines, ToDoubleFunction<Timeline> getter) {
+    return timelines.stream().mapToDouble(getter).average().orElseThrow();
   }
 
   private static double getMedian(DoubleStream values) {
@@ -154,37 +210,15 @@ public final class WorkerStartUpBenchmark {
     return sorted[sorted.length / 2];
   }
 
-  private WorkerMessage awaitMessage() throws InterruptedException {
-    ByteBuffer bytes = messages.poll(30, TimeUnit.SECONDS);
-    WorkerMessage message = bytes == null ? null : WorkerMessage.decode(bytes);
-    if (message == null || message instanceof WorkerMessage.PlanFailed) {
-      throw new IllegalStateException("the worker's answer is " + message);
-    }
-    return message instanceof WorkerMessage.TaskRunning ? awaitMessage() : message;
-  }
-
-  private ConnectionListener accept(Connection connection) {
-    connections.add(connection);
-    return new ConnectionListener() {
-      @Override
-      public void onMessage(ByteBuffer message) {
-        messages.add(message);
-      }
-
-      @Override
-      public void onClose() {}
-    };
-  }
-
   private static void printRuns(List<Run> runs) {
     System.out.printf(
-        "median (worst): connected %s ms, ready %s ms, useful %s ms, 24,000 records %s ms,"
-            + " CPU for 96,000 records %s ms, outside tasks %s ms, final %s ns/record%n",
+        "median (worst) in ms: connected %s, ready %s, first result %s, 12,000 records %s,"
+            + " 72,000 records %s, CPU outside tasks %s; final %s ns/record%n",
         formatValues(runs, Run::helloMillis),
         formatValues(runs, Run::readyMillis),
-        formatValues(runs, Run::usefulMillis),
+        formatValues(runs, Run::firstResultMillis),
         formatValues(runs, Run::earlyTasksMillis),
-        formatValues(runs, Run::cpuMillis),
+        formatValues(runs, Run::allTasksMillis),
         formatValues(runs, Run::nonTaskCpuMillis),
         formatValues(runs, Run::finalNanosPerRecord));
   }

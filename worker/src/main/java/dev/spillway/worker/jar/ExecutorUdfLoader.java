@@ -6,6 +6,7 @@ import dev.spillway.worker.protocol.ExitCodes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,9 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Loads functions in an executor process, on its task thread.
+ * Loads functions for one executor, on its task thread.
  *
  * <p>A function sees the JDK and its own jars, as in a plain JVM, and none of the executor's
  * libraries.
@@ -27,14 +29,25 @@ public final class ExecutorUdfLoader implements UdfLoader {
   private final JarDownloader downloader;
   private final BooleanSupplier isInputReal;
   private final List<String> configuredHashes;
+  private final @Nullable SharedProcess sharedProcess;
+  private @Nullable ClassLoader sharedSystemLoader;
 
   /** Weak, so that the static fields of a replaced version are freed with its last plan. */
   private final Map<List<String>, WeakReference<ClassLoader>> loaders = new HashMap<>();
 
   private final Set<FunctionDefinition> failedFunctions = new HashSet<>();
 
-  /** Failures are logged only while {@code isInputReal}, since warm-up input is synthetic. */
-  public ExecutorUdfLoader(JarDownloader downloader, BooleanSupplier isInputReal) {
+  /**
+   * Creates a loader that has loaded nothing.
+   *
+   * @param isInputReal failures are logged only while it holds, since warm-up input is synthetic
+   * @param sharedProcess null if no other executor runs in this process
+   */
+  public ExecutorUdfLoader(
+      JarDownloader downloader,
+      BooleanSupplier isInputReal,
+      @Nullable SharedProcess sharedProcess) {
+    this.sharedProcess = sharedProcess;
     this.isInputReal = isInputReal;
     this.downloader = downloader;
     String hashes = System.getProperty(CONFIGURED_JARS_PROPERTY, "");
@@ -43,21 +56,35 @@ public final class ExecutorUdfLoader implements UdfLoader {
 
   @Override
   public ClassLoader getClassLoader(FunctionDefinition function) {
-    List<String> hashes = getJarHashes(function);
+    try {
+      ClassLoader ownLoader = getOwnLoader(getJarHashes(function));
+      ClassLoader commonLoader =
+          sharedProcess == null ? null : sharedProcess.findCommonLoader(function.className());
+      return commonLoader == null ? ownLoader : commonLoader;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private ClassLoader getOwnLoader(List<String> hashes) throws IOException {
     WeakReference<ClassLoader> reference = loaders.get(hashes);
     ClassLoader loader = reference == null ? null : reference.get();
     if (loader == null) {
       UdfInitializers.observeNewThreads();
-      try {
-        loader =
-            new VerifyingClassLoader(
-                downloader.downloadJars(hashes), ExecutorUdfLoader::haltForDamage);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      List<Path> files = downloader.downloadJars(hashes);
+      if (sharedProcess != null) {
+        sharedSystemLoader = sharedProcess.getSystemLoader(files);
       }
+      loader = new VerifyingClassLoader(files, ExecutorUdfLoader::haltForDamage, this::checkClass);
       loaders.put(hashes, new WeakReference<>(loader));
     }
     return loader;
+  }
+
+  private void checkClass(String name, byte[] classFile) {
+    if (sharedProcess != null) {
+      sharedProcess.checkClass(name, classFile);
+    }
   }
 
   private List<String> getJarHashes(FunctionDefinition function) {
@@ -65,7 +92,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   }
 
   /** An exception would make a valid record a dead letter. The next executor repairs the jar. */
-  private static void haltForDamage(String description) {
+  static void haltForDamage(String description) {
     System.err.println("This executor exits, because " + description);
     Runtime.getRuntime().halt(ExitCodes.SESSION_ENDED);
   }
@@ -74,8 +101,9 @@ public final class ExecutorUdfLoader implements UdfLoader {
   @Override
   public void prepareCall(ClassLoader classLoader) {
     Thread.currentThread().setContextClassLoader(classLoader);
-    if (!classLoader.equals(ClassLoader.getSystemClassLoader())) {
-      SystemClassLoader.replaceWith(classLoader);
+    ClassLoader systemLoader = sharedSystemLoader == null ? classLoader : sharedSystemLoader;
+    if (!systemLoader.equals(ClassLoader.getSystemClassLoader())) {
+      SystemClassLoader.replaceWith(systemLoader);
     }
   }
 

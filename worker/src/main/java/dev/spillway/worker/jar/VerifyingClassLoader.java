@@ -1,6 +1,7 @@
 package dev.spillway.worker.jar;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -8,9 +9,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Enumeration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
+import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
@@ -32,11 +35,20 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   private final List<JarFile> jars = new ArrayList<>();
   private final Consumer<String> damageHandler;
+  private final BiConsumer<String, byte[]> classObserver;
 
-  /** {@code damageHandler} receives a description of the damage, and must not return normally. */
-  VerifyingClassLoader(List<Path> files, Consumer<String> damageHandler) throws IOException {
+  /**
+   * Opens {@code files}.
+   *
+   * @param damageHandler receives a description of the damage, and must not return normally
+   * @param classObserver receives the name and the file of each class before it is defined
+   */
+  VerifyingClassLoader(
+      List<Path> files, Consumer<String> damageHandler, BiConsumer<String, byte[]> classObserver)
+      throws IOException {
     super(NAME, new URL[0], getPlatformClassLoader());
     this.damageHandler = damageHandler;
+    this.classObserver = classObserver;
     for (Path file : files) {
       addURL(file.toUri().toURL());
       try {
@@ -51,8 +63,34 @@ final class VerifyingClassLoader extends URLClassLoader {
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    verifyEntries(name.replace('.', '/').concat(".class"));
+    String entryName = getEntryName(name);
+    verifyEntries(entryName);
+    JarFile jar = findJar(entryName);
+    if (jar != null) {
+      classObserver.accept(name, readEntry(jar, jar.getJarEntry(entryName)));
+    }
     return super.findClass(name);
+  }
+
+  /** Returns the main {@code attribute} of the manifest of the jar with {@code className}. */
+  @Nullable String findManifestValue(String className, String attribute) throws IOException {
+    JarFile jar = findJar(getEntryName(className));
+    Manifest manifest = jar == null ? null : jar.getManifest();
+    String value = manifest == null ? null : manifest.getMainAttributes().getValue(attribute);
+    return value == null ? null : value.strip();
+  }
+
+  private static String getEntryName(String className) {
+    return className.replace('.', '/').concat(".class");
+  }
+
+  private @Nullable JarFile findJar(String entryName) {
+    for (JarFile jar : jars) {
+      if (jar.getJarEntry(entryName) != null) {
+        return jar;
+      }
+    }
+    return null;
   }
 
   @Override
@@ -81,6 +119,15 @@ final class VerifyingClassLoader extends URLClassLoader {
       if (entry != null && !isIntact(jar, entry)) {
         damageHandler.accept("the entry " + name + " of " + jar.getName() + " is damaged");
       }
+    }
+  }
+
+  private byte[] readEntry(JarFile jar, JarEntry entry) throws ClassNotFoundException {
+    try (InputStream input = jar.getInputStream(entry)) {
+      return input.readAllBytes();
+    } catch (IOException e) {
+      damageHandler.accept("the entry " + entry + " of " + jar.getName() + " is unreadable");
+      throw new ClassNotFoundException(entry.getName(), e);
     }
   }
 

@@ -88,6 +88,8 @@ public final class Launcher implements AutoCloseable {
       command.getMirrorKeeper().start(feed, LOG::warn);
     }
     if (!configuration.plans().isEmpty() && hasLocalWorkers) {
+      // A training run may be in progress, and the next worker must not wait for it.
+      command.setPlans(configuration.plans());
       trainer.execute(() -> buildAotCache(configuration.plans(), node));
     }
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes internal addresses of nodes; the launcher learns the others from these
  * @param maxWorkers the most workers on this host, starting ones included
+ * @param workersPerProcess the most workers that share one child process
  * @param workerCpus a CPU list in the syntax of taskset, or null for no pinning
  * @param minStartDelayMillis the lower end of the delay that stands in for a function platform
  * @param maxStartDelayMillis its upper end
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record LauncherConfig(
     List<Address> nodes,
     int maxWorkers,
+    int workersPerProcess,
     @Nullable String workerCpus,
     long minStartDelayMillis,
     long maxStartDelayMillis,
@@ -24,6 +26,9 @@ public record LauncherConfig(
     String zone) {
   /** More workers than this per core only add start-up work. */
   private static final int WORKERS_PER_CORE = 3;
+
+  /** Bounds the workers that one crash, pause or garbage collection affects. */
+  private static final int MAX_DEFAULT_WORKERS_PER_PROCESS = 8;
 
   public LauncherConfig {
     nodes = List.copyOf(nodes);
@@ -41,6 +46,11 @@ public record LauncherConfig(
               + maxStartDelayMillis
               + " ms is negative or empty");
     }
+  }
+
+  /** Returns the default for the cores on which this process may run. */
+  public static int getDefaultWorkersPerProcess() {
+    return Math.min(MAX_DEFAULT_WORKERS_PER_PROCESS, Runtime.getRuntime().availableProcessors());
   }
 
   /** Returns the default limit for the cores on which this process may run. */

@@ -30,6 +30,7 @@ final class WorkerProcesses {
   private final LauncherConfig config;
   private final WorkerCommand command;
   private final @Nullable WorkerPlatform platform;
+  private final ChildWorkers children;
   private final FaultInjector faults;
   private final int coreCount;
   private final ScheduledExecutorService scheduler =
@@ -43,11 +44,8 @@ final class WorkerProcesses {
     final Address requester;
     final LongConsumer endListener;
 
-    /** Null during the start delay. */
+    /** Null during the start delay of a worker on a platform. */
     @Nullable WorkerHandle handle;
-
-    /** Null also for a worker on a platform. */
-    @Nullable Process process;
 
     /** Whether the requester has been fenced since, so that the worker serves another node. */
     boolean isMoved;
@@ -66,12 +64,13 @@ final class WorkerProcesses {
         platform != null
             ? config.maxWorkers()
             : Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
+    children = new ChildWorkers(config, command);
     faults = new FaultInjector(config.faults());
   }
 
   void start() {
     scheduler.scheduleAtFixedRate(
-        () -> faults.injectFaults(getProcesses()),
+        () -> faults.injectFaults(children.listProcesses()),
         FaultInjector.INTERVAL_MILLIS,
         FaultInjector.INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -110,11 +109,21 @@ final class WorkerProcesses {
     }
     slotsByWorkerId.put(workerId, new Slot(requester, endListener));
     notifyAll();
+    long extraMillis = faults.drawExtraStartDelayMillis();
     long delayMillis =
         ThreadLocalRandom.current()
                 .nextLong(config.minStartDelayMillis(), config.maxStartDelayMillis() + 1)
-            + faults.drawExtraStartDelayMillis();
-    scheduler.schedule(() -> spawn(workerId), delayMillis, TimeUnit.MILLISECONDS);
+            + extraMillis;
+    Runnable start;
+    if (platform == null) {
+      // A late process would make more workers late than the fault plan asks for.
+      ChildWorkers.Assignment assignment = children.assignWorker(workerId, extraMillis == 0);
+      attachWorker(workerId, assignment.getHandle());
+      start = () -> assignment.start(listDialOrder(workerId));
+    } else {
+      start = () -> startOnPlatform(platform, workerId);
+    }
+    scheduler.schedule(start, delayMillis, TimeUnit.MILLISECONDS);
   }
 
   /** Tells the workers the non-empty {@code nodes}, so that those of a missing node move. */
@@ -124,8 +133,8 @@ final class WorkerProcesses {
     if (hasChanged && !scheduler.isShutdown()) {
       for (Slot slot : slotsByWorkerId.values()) {
         slot.isMoved |= !nodes.contains(slot.requester);
-        announceLiveNodes(slot);
       }
+      children.sendLiveNodes(nodes);
     }
   }
 
@@ -164,24 +173,17 @@ final class WorkerProcesses {
     // A spawn in progress kills its process when it finds no slot.
     scheduler.close();
     handles.forEach(handle -> handle.exit().handle((_, _) -> true).join());
+    children.listProcesses().forEach(process -> process.onExit().join());
   }
 
-  private void spawn(long workerId) {
+  private void startOnPlatform(WorkerPlatform target, long workerId) {
     List<Address> nodes = listDialOrder(workerId);
     if (nodes.isEmpty()) {
       return;
     }
     try {
-      Process process = null;
-      WorkerHandle handle;
-      if (platform == null) {
-        process = command.startWorker(workerId, nodes, config.workerCpus());
-        handle = new WorkerHandle(process.onExit(), process::destroyForcibly);
-      } else {
-        handle = platform.startWorker(command.createStandaloneEnvironment(workerId, nodes));
-      }
-      attachWorker(workerId, handle, process, nodes);
-      handle.exit().whenComplete((_, _) -> end(workerId));
+      attachWorker(
+          workerId, target.startWorker(command.createStandaloneEnvironment(workerId, nodes)));
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot start worker {}: {}", workerId, e.toString());
       end(workerId);
@@ -204,45 +206,14 @@ final class WorkerProcesses {
     return nodes;
   }
 
-  private synchronized void attachWorker(
-      long workerId, WorkerHandle handle, @Nullable Process process, List<Address> dialOrder) {
+  private synchronized void attachWorker(long workerId, WorkerHandle handle) {
     Slot slot = slotsByWorkerId.get(workerId);
     if (slot == null) {
       handle.terminator().run();
-      return;
+    } else {
+      slot.handle = handle;
+      handle.exit().whenComplete((_, _) -> end(workerId));
     }
-    slot.handle = handle;
-    slot.process = process;
-    if (slot.isMoved && !liveNodes.containsAll(dialOrder)) {
-      announceLiveNodes(slot);
-    }
-  }
-
-  /** Writes on another thread, because the pipe of a paused worker can be full. */
-  private void announceLiveNodes(Slot slot) {
-    Process process = slot.process;
-    if (process != null) {
-      scheduler.execute(() -> sendLiveNodes(process));
-    }
-  }
-
-  private void sendLiveNodes(Process process) {
-    try {
-      WorkerCommand.sendLiveNodes(process, getLiveNodes());
-    } catch (IOException e) {
-      LOG.debug("Worker process {} has exited: {}", process.pid(), e.getMessage());
-    }
-  }
-
-  private synchronized List<Address> getLiveNodes() {
-    return liveNodes;
-  }
-
-  private synchronized List<Process> getProcesses() {
-    return slotsByWorkerId.values().stream()
-        .map(slot -> slot.process)
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   String getZone() {

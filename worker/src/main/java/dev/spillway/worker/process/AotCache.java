@@ -1,9 +1,11 @@
 package dev.spillway.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.worker.TrainingRun;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -53,23 +55,41 @@ final class AotCache {
    */
   boolean build(List<TablePlan> plans, BiFunction<Path, Path, ProcessBuilder> createTrainingRun)
       throws IOException, InterruptedException {
-    byte[] encodedPlans = new WireWriter().writeList(plans, TablePlan::writeTo).toArray();
-    Path cacheFile = directory.resolve(filePrefix + "-" + getDigest(encodedPlans) + ".aot");
+    byte[] encodedPlans = encodePlans(plans);
+    Path cacheFile = getCacheFile(encodedPlans);
     if (!isSupported || Files.exists(cacheFile)) {
       return false;
     }
     Path planFile = Files.write(Files.createTempFile(directory, "training", ".plan"), encodedPlans);
     Path outputFile = Path.of(planFile + ".output");
+    Path conflictFile = TrainingRun.getConflictFile(planFile);
     try {
       ArchiveBuilder.buildArchive(
           createTrainingRun.apply(planFile, outputFile), outputFile, cacheFile);
+      if (Files.exists(conflictFile)) {
+        Files.move(conflictFile, TrainingRun.getConflictFile(cacheFile), REPLACE_EXISTING);
+      }
     } finally {
       Files.deleteIfExists(planFile);
-
+      Files.deleteIfExists(conflictFile);
       Files.deleteIfExists(Path.of(outputFile + ".config"));
     }
     deleteOtherCaches(cacheFile);
     return true;
+  }
+
+  /** Returns why {@code plans} need a process per worker, if their training has shown that. */
+  Optional<String> findConflict(List<TablePlan> plans) throws IOException {
+    Path file = TrainingRun.getConflictFile(getCacheFile(encodePlans(plans)));
+    return Files.exists(file) ? Optional.of(Files.readString(file)) : Optional.empty();
+  }
+
+  private static byte[] encodePlans(List<TablePlan> plans) {
+    return new WireWriter().writeList(plans, TablePlan::writeTo).toArray();
+  }
+
+  private Path getCacheFile(byte[] encodedPlans) {
+    return directory.resolve(filePrefix + "-" + getDigest(encodedPlans) + ".aot");
   }
 
   private void deleteOtherCaches(Path cacheFile) throws IOException {
@@ -77,6 +97,7 @@ final class AotCache {
       for (Path file : files) {
         if (!file.equals(cacheFile)) {
           Files.deleteIfExists(file);
+          Files.deleteIfExists(TrainingRun.getConflictFile(file));
         }
       }
     }

@@ -19,7 +19,6 @@ import dev.spillway.worker.table.MirrorKeeper;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -27,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,16 @@ public final class WorkerCommand {
   private static final List<String> SHORT_LIFE_OPTIONS =
       List.of("-Djdk.reflect.useNativeAccessorOnly=true");
 
+  /**
+   * Interpreted loops of several threads contend for the same counters, so they are compiled early,
+   * however long the compiler's queue is. See journal/worker-threads.md.
+   */
+  private static final List<String> SHARED_PROCESS_OPTIONS =
+      List.of(
+          "-XX:Tier3BackEdgeThreshold=2000",
+          "-XX:Tier3LoadFeedback=1000",
+          "-XX:Tier4LoadFeedback=1000");
+
   /** Less compilation beside a node that restarts under load. See journal/restart-time.md. */
   private static final List<String> RESIDENT_OPTIONS =
       List.of("-XX:CICompilerCount=2", "-XX:InlineSmallCode=750", "-XX:FreqInlineSize=100");
@@ -72,6 +82,7 @@ public final class WorkerCommand {
   private final long issuerId = new SecureRandom().nextLong();
   private volatile boolean hasUdfCalls;
   private final JavaRuntime runtime;
+  private final ProcessSharing sharing;
 
   /** A command up to its class path, and the AOT cache, which is valid for that class path only. */
   private record JavaRuntime(List<String> command, AotCache aotCache) {}
@@ -96,6 +107,7 @@ public final class WorkerCommand {
       javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));
     }
     runtime = createRuntime();
+    sharing = new ProcessSharing(javaOptions);
     udfOnlyC2Options =
         List.of(
             "-XX:+UnlockDiagnosticVMOptions",
@@ -114,43 +126,63 @@ public final class WorkerCommand {
     return issuerId;
   }
 
+  public ProcessSharing getSharing() {
+    return sharing;
+  }
+
   /**
-   * Starts a short-lived worker that dials the first of {@code nodes}.
+   * Starts a process for up to {@code capacity} short-lived workers, which has none yet.
    *
    * @param cpus a CPU list in the syntax of taskset, or null for no pinning
+   * @param reportListener receives the ids of the ended workers, also as a heartbeat
    */
-  public Process startWorker(long workerId, List<Address> nodes, @Nullable String cpus)
-      throws IOException {
+  public WorkerProcess startWorkerProcess(
+      int capacity, @Nullable String cpus, Consumer<List<Long>> reportListener) throws IOException {
     // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
     // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
     List<String> options = new ArrayList<>(SHORT_LIFE_OPTIONS);
     if (hasUdfCalls) {
       options.addAll(udfOnlyC2Options);
     }
-    return startExecutor(getPinning(cpus), options, new WorkerIdentity(workerId, false), nodes);
-  }
-
-  /** Makes {@code worker} leave its node unless that is among the non-empty {@code liveNodes}. */
-  public static void sendLiveNodes(Process worker, List<Address> liveNodes) throws IOException {
-    String line =
-        liveNodes.stream().map(Address::toString).collect(Collectors.joining(" ", "", "\n"));
-    worker.getOutputStream().write(line.getBytes(StandardCharsets.UTF_8));
-    worker.getOutputStream().flush();
+    if (capacity > 1) {
+      options.add(sharing.getHeapOption(capacity));
+      options.addAll(SHARED_PROCESS_OPTIONS);
+    }
+    ProcessBuilder builder =
+        createExecutor(getPinning(cpus), options, List.of("workers", Integer.toString(capacity)));
+    WorkerProcess process =
+        new WorkerProcess(
+            builder.redirectOutput(ProcessBuilder.Redirect.PIPE).start(),
+            workerId -> createCredential(new WorkerIdentity(workerId, false)));
+    process.start(reportListener);
+    return process;
   }
 
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
   Process startResident(long workerId, Address node) throws IOException {
-    return startExecutor(
-        List.of("nice", "-n", "2"),
-        Stream.concat(
-                RESIDENT_OPTIONS.stream(), Stream.of(getCrashReport(workerId).getJavaOption()))
-            .toList(),
-        new WorkerIdentity(workerId, true),
-        List.of(node));
+    List<String> options = new ArrayList<>(RESIDENT_OPTIONS);
+    options.add(getCrashReport(workerId).getJavaOption());
+    List<String> arguments = List.of("resident", Long.toString(workerId), node.toString());
+    Process process = createExecutor(List.of("nice", "-n", "2"), options, arguments).start();
+    try {
+      DataOutputStream input = new DataOutputStream(process.getOutputStream());
+      input.writeUTF(createCredential(new WorkerIdentity(workerId, true)));
+      input.flush();
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+    return process;
   }
 
   CrashReport getCrashReport(long residentId) {
     return new CrashReport(directory.resolve("hs_err_resident" + residentId + ".log"));
+  }
+
+  /** Selects the options of later workers for {@code plans}, and returns their jar version. */
+  public int setPlans(List<TablePlan> plans) {
+    hasUdfCalls = plans.stream().anyMatch(TablePlan::callsUdf);
+    return sharing.setPlans(plans);
   }
 
   /**
@@ -159,7 +191,7 @@ public final class WorkerCommand {
    */
   public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
-    hasUdfCalls = plans.stream().anyMatch(TablePlan::callsUdf);
+    int jarVersion = setPlans(plans);
     List<String> jarHashes =
         plans.stream()
             .flatMap(plan -> plan.views().stream())
@@ -169,17 +201,22 @@ public final class WorkerCommand {
             .toList();
     new JarDownloader(jarCache, List.of(node.toString()), _ -> connectAsLauncher(node))
         .downloadJars(jarHashes);
-    return runtime.aotCache.build(
-        plans,
-        (planFile, outputFile) ->
-            createProcess(
-                Map.of(
-                    WorkerMain.TRAINING_CREDENTIAL_VARIABLE, createCredential(TRAINING_IDENTITY)),
-                getPinning(cpus),
-                Stream.concat(
-                        SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
-                    .toList(),
-                List.of("training", planFile.toString(), node.toString())));
+    boolean isBuilt =
+        runtime.aotCache.build(
+            plans,
+            (planFile, outputFile) ->
+                createProcess(
+                    Map.of(
+                        WorkerMain.TRAINING_CREDENTIAL_VARIABLE,
+                        createCredential(TRAINING_IDENTITY)),
+                    getPinning(cpus),
+                    Stream.concat(
+                            SHORT_LIFE_OPTIONS.stream(),
+                            Stream.of("-XX:AOTCacheOutput=" + outputFile))
+                        .toList(),
+                    List.of("training", planFile.toString(), node.toString())));
+    runtime.aotCache.findConflict(plans).ifPresent(reason -> sharing.disable(jarVersion, reason));
+    return isBuilt;
   }
 
   /** Connects to {@code node} as the launcher of these workers. */
@@ -204,29 +241,13 @@ public final class WorkerCommand {
     return new JavaRuntime(command, new AotCache(directory, classPath, command));
   }
 
-  private Process startExecutor(
-      List<String> prefix,
-      List<String> compilerOptions,
-      WorkerIdentity identity,
-      List<Address> nodes)
-      throws IOException {
+  private ProcessBuilder createExecutor(
+      List<String> prefix, List<String> extraOptions, List<String> arguments) throws IOException {
     files.repairFiles();
-    String mode = identity.isResident() ? "resident" : "worker";
-    List<String> arguments = new ArrayList<>(List.of(mode, Long.toString(identity.workerId())));
-    nodes.forEach(node -> arguments.add(node.toString()));
-    List<String> options = new ArrayList<>(compilerOptions);
+    List<String> options = new ArrayList<>(extraOptions);
     options.add("-D" + ExecutorMirrors.DIRECTORY_PROPERTY + "=" + mirrors.getDirectory());
     runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
-    Process process = createProcess(Map.of(), prefix, options, arguments).start();
-    try {
-      DataOutputStream input = new DataOutputStream(process.getOutputStream());
-      input.writeUTF(createCredential(identity));
-      input.flush();
-    } catch (IOException e) {
-      process.destroyForcibly();
-      throw e;
-    }
-    return process;
+    return createProcess(Map.of(), prefix, options, arguments);
   }
 
   private String createCredential(WorkerIdentity identity) {

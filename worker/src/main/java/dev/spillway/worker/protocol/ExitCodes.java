@@ -10,6 +10,12 @@ public final class ExitCodes {
    */
   public static final int SESSION_ENDED = 113;
 
+  /** User code has hung or crashed. */
+  public static final int FAILED = 3;
+
+  /** The UDFs need a process per worker, and this one was started for several. */
+  public static final int PROCESS_STATE_USED = 114;
+
   /** A process that a signal ends has this exit code plus the signal's number. */
   private static final int SIGNAL_BASE = 128;
 

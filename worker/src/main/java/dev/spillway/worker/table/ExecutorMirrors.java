@@ -22,10 +22,12 @@ public final class ExecutorMirrors implements MirrorSource {
   /** Names the {@link MirrorKeeper#getDirectory directory} of the parent's keeper. */
   public static final String DIRECTORY_PROPERTY = "spillway.mirror-directory";
 
+  /** The workers of a process map each file once. */
+  private static @Nullable MirrorSource source;
+
   private final List<String> nodes;
   private final JarDownloader.Connector connector;
   private final boolean isTraining;
-  private @Nullable MirrorSource source;
 
   /** With {@code isTraining}, each table is empty, and no node is dialed. */
   public ExecutorMirrors(
@@ -39,13 +41,13 @@ public final class ExecutorMirrors implements MirrorSource {
   public @Nullable MirrorVersion openVersion(String name, long versionMillis) {
     return isTraining
         ? openEmptyVersion(name, versionMillis)
-        : getSource().openVersion(name, versionMillis);
+        : getSource(this).openVersion(name, versionMillis);
   }
 
-  private synchronized MirrorSource getSource() {
+  private static synchronized MirrorSource getSource(ExecutorMirrors caller) {
     if (source == null) {
       String directory = System.getProperty(DIRECTORY_PROPERTY);
-      source = new MappedMirrors(directory == null ? startKeeper() : Path.of(directory));
+      source = new MappedMirrors(directory == null ? caller.startKeeper() : Path.of(directory));
     }
     return source;
   }

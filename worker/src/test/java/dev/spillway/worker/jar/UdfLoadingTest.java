@@ -60,7 +60,8 @@ class UdfLoadingTest {
             List.of(cachedJar),
             description -> {
               throw new IllegalStateException(description);
-            })) {
+            },
+            (_, _) -> {})) {
       assertThat(loader.getResource("rates.txt")).isNotNull();
       damageCachedJar();
       assertThatThrownBy(() -> loader.getResource("rates.txt")).hasMessageContaining("is damaged");
@@ -110,7 +111,7 @@ class UdfLoadingTest {
             node -> {
               throw new IOException("unexpected node " + node);
             });
-    return new ExecutorUdfLoader(withoutNodes, () -> true);
+    return new ExecutorUdfLoader(withoutNodes, () -> true, null);
   }
 
   private void damageCachedJar() throws IOException {

@@ -1,0 +1,88 @@
+package dev.spillway.worker.process;
+
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides how many workers of the deployed plans can share a process. Thread-safe. */
+public final class ProcessSharing {
+  private static final Logger LOG = LoggerFactory.getLogger(ProcessSharing.class);
+
+  private static final Pattern MAX_HEAP_OPTION =
+      Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)([0-9]{1,15})([kmgtKMGT]?)");
+
+  /** A larger heap has no compressed pointers, without which the AOT cache is invalid. */
+  private static final long MAX_SHARED_HEAP_BYTES = 30L << 30;
+
+  private final long workerHeapBytes;
+  private List<UdfJars> udfJars = List.of();
+  private int version;
+  private boolean isDisabled;
+
+  private record UdfJars(int tableId, List<String> hashes) {}
+
+  /** {@code javaOptions} are those of one worker, and have a maximum heap. */
+  ProcessSharing(List<String> javaOptions) {
+    long byteCount = MAX_SHARED_HEAP_BYTES;
+    for (String option : javaOptions) {
+      Matcher matcher = MAX_HEAP_OPTION.matcher(option);
+      if (matcher.matches()) {
+        String unit = matcher.group(2).toLowerCase(Locale.ROOT);
+        int shift = unit.isEmpty() ? 0 : 10 * ("kmgt".indexOf(unit) + 1);
+        byteCount = Long.parseLong(matcher.group(1)) << shift;
+      }
+    }
+    workerHeapBytes = Math.max(1, byteCount);
+  }
+
+  /** Returns a number that changes with the UDF jars. A process serves only one version. */
+  public synchronized int getVersion() {
+    return version;
+  }
+
+  /** The UDFs of two tables, or two versions of a jar, never share a heap. */
+  public synchronized int getMaxWorkerCount() {
+    return isDisabled || udfJars.size() > 1
+        ? 1
+        : (int) Math.clamp(MAX_SHARED_HEAP_BYTES / workerHeapBytes, 1, Integer.MAX_VALUE);
+  }
+
+  /** Gives each later worker a process, if {@code failedVersion} is still the current one. */
+  public synchronized void disable(int failedVersion, String reason) {
+    if (failedVersion == version && !isDisabled) {
+      isDisabled = true;
+      LOG.info("Each worker gets a process of its own, because {}", reason);
+    }
+  }
+
+  /** Notes the deployed plans, and returns the version. */
+  synchronized int setPlans(List<TablePlan> plans) {
+    List<UdfJars> newJars =
+        plans.stream()
+            .flatMap(plan -> plan.views().stream())
+            .flatMap(ProcessSharing::listJars)
+            .distinct()
+            .toList();
+    if (!newJars.equals(udfJars)) {
+      udfJars = newJars;
+      version++;
+      isDisabled = false;
+    }
+    return version;
+  }
+
+  /** Returns the option that gives each of {@code workerCount} workers its own maximum heap. */
+  String getHeapOption(int workerCount) {
+    return "-Xmx" + workerCount * workerHeapBytes;
+  }
+
+  private static Stream<UdfJars> listJars(ViewDefinition view) {
+    return view.listFunctions().map(function -> new UdfJars(view.tableId(), function.jarHashes()));
+  }
+}

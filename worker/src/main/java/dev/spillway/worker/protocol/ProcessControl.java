@@ -1,0 +1,28 @@
+package dev.spillway.worker.protocol;
+
+/**
+ * The lines between a launcher and a worker process that it has started. Spaces separate the words.
+ *
+ * <pre>
+ * Standard input
+ *   start CREDENTIAL ADDRESS...   adds a worker, which belongs to the first node
+ *   stop WORKER_ID                ends a worker
+ *   nodes ADDRESS...              lists the live nodes; a worker leaves a node that is missing
+ * Standard output
+ *   spillway-ended-workers WORKER_ID...   after each worker's end, and as a heartbeat
+ * </pre>
+ *
+ * <p>Credentials are not in the environment, where other processes could read them.
+ */
+public final class ProcessControl {
+  public static final String START = "start";
+  public static final String STOP = "stop";
+  public static final String LIVE_NODES = "nodes";
+
+  /** Native code and the JVM write to the same stream, so other text may precede this word. */
+  public static final String ENDED_WORKERS = "spillway-ended-workers";
+
+  public static final long HEARTBEAT_INTERVAL_MILLIS = 100;
+
+  private ProcessControl() {}
+}
