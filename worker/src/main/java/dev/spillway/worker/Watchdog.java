@@ -2,7 +2,6 @@ package dev.spillway.worker;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.spillway.worker.table.ExecutorMirrors;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.transport.Connection;
@@ -16,6 +15,7 @@ import dev.spillway.worker.jar.UdfInitializers;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
+import dev.spillway.worker.table.ExecutorMirrors;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;

@@ -2,6 +2,8 @@ package dev.spillway.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.concurrent.CountDownLatch;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExitCodes;
@@ -29,6 +31,7 @@ final class WorkerGroup {
   private final @Nullable SharedProcess sharedProcess;
   private final PrintStream launcher;
   private final Map<Long, Member> membersById = new HashMap<>();
+  private final CountDownLatch end = new CountDownLatch(1);
   private int startCount;
   private boolean hasInputEnded;
 
@@ -42,15 +45,13 @@ final class WorkerGroup {
   /** Returns when no worker runs and no further one can be started. */
   void run(InputStream commands) throws InterruptedException {
     Thread.ofPlatform().daemon().name("launcher-reader").start(() -> readCommands(commands));
-    while (!awaitEnd()) {
+    while (!end.await(ProcessControl.HEARTBEAT_INTERVAL_MILLIS, MILLISECONDS)) {
+      checkStoppedWorkers();
       launcher.println(ProcessControl.ENDED_WORKERS);
     }
   }
 
-  private synchronized boolean awaitEnd() throws InterruptedException {
-    if (!hasEnded()) {
-      wait(ProcessControl.HEARTBEAT_INTERVAL_MILLIS);
-    }
+  private synchronized void checkStoppedWorkers() {
     for (Member member : membersById.values()) {
       if (member.isStopped
           && ++member.stoppedCheckCount * ProcessControl.HEARTBEAT_INTERVAL_MILLIS
@@ -59,11 +60,12 @@ final class WorkerGroup {
         Runtime.getRuntime().halt(ExitCodes.FAILED);
       }
     }
-    return hasEnded();
   }
 
-  private boolean hasEnded() {
-    return membersById.isEmpty() && (hasInputEnded || startCount == capacity);
+  private void checkForEnd() {
+    if (membersById.isEmpty() && (hasInputEnded || startCount == capacity)) {
+      end.countDown();
+    }
   }
 
   /** The input ends with the launcher. The workers then rely on their routers' heartbeats. */
@@ -82,6 +84,7 @@ final class WorkerGroup {
 
   private synchronized void recordEndOfInput() {
     hasInputEnded = true;
+    checkForEnd();
   }
 
   private synchronized void handleCommand(List<String> words) throws IOException {
@@ -110,9 +113,7 @@ final class WorkerGroup {
 
   private synchronized void removeMember(Member member) {
     membersById.remove(member.id);
-    if (hasEnded()) {
-      notifyAll();
-    }
+    checkForEnd();
   }
 
   private final class Member implements Runnable {
@@ -136,6 +137,7 @@ final class WorkerGroup {
           return;
         }
       } catch (InterruptedException | RuntimeException | Error e) {
+        System.err.println("Worker " + id + " failed outside an evaluation:");
         e.printStackTrace();
       }
       Runtime.getRuntime().halt(ExitCodes.FAILED);
