@@ -1,9 +1,8 @@
 package dev.spillway.worker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.util.concurrent.CountDownLatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.spillway.transport.security.Credential;
 import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExitCodes;
@@ -16,6 +15,7 @@ import java.io.PrintStream;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -183,8 +183,8 @@ class SharedProcessTest {
         CREATE VIEW %1$s_totals AS SELECT window_start, COUNT(*) AS event_count
         FROM TABLE(TUMBLE(TABLE %1$s_input, DESCRIPTOR(arrival), INTERVAL '1' SECOND))
         WHERE %1$s_function(command) GROUP BY window_start, window_end;
-        """;
-    return new SqlPlanner(StatefulFunctions.class.getClassLoader())
-        .apply(catalog, script.formatted(tableName));
+        """
+            .formatted(tableName);
+    return new SqlPlanner(StatefulFunctions.class.getClassLoader()).apply(catalog, script);
   }
 }

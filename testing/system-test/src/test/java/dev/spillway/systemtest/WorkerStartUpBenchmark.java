@@ -1,7 +1,5 @@
 package dev.spillway.systemtest;
 
-import java.util.Objects;
-import dev.spillway.worker.process.WorkerProcess;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -22,6 +20,7 @@ import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.process.WorkerProcess;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -34,6 +33,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -123,7 +123,8 @@ public final class WorkerStartUpBenchmark {
       }
       double cpuMillis = 0;
       for (WorkerProcess process : processes) {
-        cpuMillis += (double) process.getProcess().info().totalCpuDuration().orElseThrow().toMillis();
+        cpuMillis +=
+            (double) process.getProcess().info().totalCpuDuration().orElseThrow().toMillis();
       }
       return new Run(
           getMean(finished, timeline -> timeline.helloMillis),
