@@ -93,9 +93,12 @@ final class ViewReplicas {
         boolean isHolder =
             keyGroups.equals(placement.keyGroups())
                 && placement.holdersByGroup().get(group).contains(context.incarnation());
+        // A key group that is about to be replaced stays with its holders, if it has any.
+        boolean needsAssignedHolders =
+            keyGroups.equals(targetGroups) || placement.holdersByGroup().get(group).isEmpty();
         if (isHolder
-            || owners.listAssignedHolders(log.getViewId(), group).stream()
-                .anyMatch(member -> member.incarnation() == context.incarnation())) {
+            || (needsAssignedHolders && owners.listAssignedHolders(log.getViewId(), group).stream()
+                .anyMatch(member -> member.incarnation() == context.incarnation()))) {
           assigned.add(getOrCreateReplica(keyGroups, group).getRange());
         }
       }
