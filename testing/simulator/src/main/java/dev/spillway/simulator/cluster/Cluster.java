@@ -20,6 +20,9 @@ public final class Cluster {
   public static final int PARTITION_COUNT = 2;
   static final long RESERVED_DISK_BYTES = 1 << 20;
 
+  /** Further nodes join once the cluster exists. All seeds query each other, which is slow to simulate. */
+  private static final int MAX_SEED_COUNT = 16;
+
   private final World world;
   private final WorkerHosts workerHosts;
   private final Map<Integer, Address> seeds = new TreeMap<>();
@@ -32,7 +35,7 @@ public final class Cluster {
     world
         .history()
         .setChunkLookup(id -> listNodes().stream().anyMatch(node -> node.getLog().storesChunk(id)));
-    for (int nodeId = 0; nodeId < world.scenario().nodeCount(); nodeId++) {
+    for (int nodeId = 0; nodeId < Math.min(MAX_SEED_COUNT, world.scenario().nodeCount()); nodeId++) {
       seeds.put(nodeId, getAddress(nodeId));
     }
     seeds.keySet().forEach(_ -> addMachine());
@@ -47,6 +50,10 @@ public final class Cluster {
           .findNode()
           .ifPresent(node -> node.call(ReplicatedLog::requestInit, _ -> {}));
       world.runAfter(100, 200, this::requestInitUntilCreated);
+    } else {
+      while (nextNodeId < world.scenario().nodeCount()) {
+        addMachine();
+      }
     }
   }
 
@@ -161,7 +168,7 @@ public final class Cluster {
     return new LogConfig(
         machine.getNodeId(),
         new NodeAddresses(address, address, address, machine.getZone()),
-        seeds.containsKey(machine.getNodeId()) ? seeds : listJoinAddresses(machine),
+        machine.getNodeId() < scenario.nodeCount() ? seeds : listJoinAddresses(machine),
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),
         world.scenario().timing(),
         RESERVED_DISK_BYTES,
