@@ -97,8 +97,9 @@ final class ViewReplicas {
         boolean needsAssignedHolders =
             keyGroups.equals(targetGroups) || placement.holdersByGroup().get(group).isEmpty();
         if (isHolder
-            || (needsAssignedHolders && owners.listAssignedHolders(log.getViewId(), group).stream()
-                .anyMatch(member -> member.incarnation() == context.incarnation()))) {
+            || (needsAssignedHolders
+                && owners.listAssignedHolders(log.getViewId(), group).stream()
+                    .anyMatch(member -> member.incarnation() == context.incarnation()))) {
           assigned.add(getOrCreateReplica(keyGroups, group).getRange());
         }
       }

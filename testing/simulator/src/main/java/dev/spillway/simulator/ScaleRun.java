@@ -147,18 +147,28 @@ final class ScaleRun {
                 /* producerCount= */ 0,
                 BATCH_INTERVAL_MILLIS,
                 new Scenario.Workers(RESIDENT_NANOS_PER_RECORD, 0, 0, DelayDistribution.NONE),
-                new DataflowConfig(30_000, 1 << 30, 1_000_000, 1 << 30, 1 << 30, 8 << 20, 2 << 20, /* warmUpRoundCount= */ 0),
+                new DataflowConfig(
+                    30_000,
+                    1 << 30,
+                    1_000_000,
+                    1 << 30,
+                    1 << 30,
+                    8 << 20,
+                    2 << 20,
+                    /* warmUpRoundCount= */ 0),
                 WARM_UP_MILLIS + MEASURED_SECONDS * 1000));
     World world = simulation.getWorld();
     world.history().removeEntryCheckers();
-    simulation.addStartAction(() -> {
-    for (int index = 0; index < PRODUCERS_PER_NODE * nodeCount; index++) {
-      Producer producer = 
-          new Producer(
-              world, simulation.getCluster(), index, Schema.TABLE_ID, ProducerKey.Kind.KAFKA);
- simulation.addClient(producer);
- producer.start();
-    }});
+    simulation.addStartAction(
+        () -> {
+          for (int index = 0; index < PRODUCERS_PER_NODE * nodeCount; index++) {
+            Producer producer =
+                new Producer(
+                    world, simulation.getCluster(), index, Schema.TABLE_ID, ProducerKey.Kind.KAFKA);
+            simulation.addClient(producer);
+            producer.start();
+          }
+        });
     return measure(
         simulation,
         cpuFactor,

@@ -130,7 +130,14 @@ public final class Simulation {
 
   private void formCluster() {
     waitUntilResolved(
-        () -> cluster.findUnreadyReason().or(() -> Optional.of("a node has not started").filter(_ -> cluster.getMachines().size() < world.scenario().nodeCount())));
+        () ->
+            cluster
+                .findUnreadyReason()
+                .or(
+                    () ->
+                        Optional.of("a node has not started")
+                            .filter(
+                                _ -> cluster.getMachines().size() < world.scenario().nodeCount())));
     waitUntilResolved(
         () -> {
           cluster.advanceCatalog(1);

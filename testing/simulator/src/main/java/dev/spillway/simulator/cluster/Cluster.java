@@ -20,7 +20,10 @@ public final class Cluster {
   public static final int PARTITION_COUNT = 2;
   static final long RESERVED_DISK_BYTES = 1 << 20;
 
-  /** Further nodes join once the cluster exists. All seeds query each other, which is slow to simulate. */
+  /**
+   * Further nodes join once the cluster exists. All seeds query each other, which is slow to
+   * simulate.
+   */
   private static final int MAX_SEED_COUNT = 16;
 
   private final World world;
@@ -35,7 +38,9 @@ public final class Cluster {
     world
         .history()
         .setChunkLookup(id -> listNodes().stream().anyMatch(node -> node.getLog().storesChunk(id)));
-    for (int nodeId = 0; nodeId < Math.min(MAX_SEED_COUNT, world.scenario().nodeCount()); nodeId++) {
+    for (int nodeId = 0;
+        nodeId < Math.min(MAX_SEED_COUNT, world.scenario().nodeCount());
+        nodeId++) {
       seeds.put(nodeId, getAddress(nodeId));
     }
     seeds.keySet().forEach(_ -> addMachine());
