@@ -2,7 +2,10 @@ package dev.spillway.log.replication;
 
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Member;
+import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.PlacementPolicy;
+import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +21,7 @@ import java.util.stream.Stream;
  * @param waitingIds the nodes that were asked to, and have not answered
  */
 record WriteTargets(
-    SequencerState state, int localId, List<Integer> storedIds, List<Integer> waitingIds) {
+    SequencerState state, int localId, long chunkId, List<Integer> storedIds, List<Integer> waitingIds) {
   /** A node that could store the chunk. The lowest penalty is asked first. */
   private record Candidate(Member member, int penalty) {}
 
@@ -30,7 +33,11 @@ record WriteTargets(
    */
   List<Integer> selectNodeIds(IntPredicate isLate, int maxCount, boolean isLastResort) {
     List<Candidate> candidates = new ArrayList<>();
-    for (Member member : getPlacement().listRingFrom(localId)) {
+    List<Member> ring =
+        isSharedByStep()
+            ? getPlacement().listWeightedRingFrom(localId, ProposalId.getCounter(chunkId))
+            : getPlacement().listRingFrom(localId);
+    for (Member member : ring) {
       if (!waitingIds.contains(member.nodeId()) && !storedIds.contains(member.nodeId())) {
         candidates.add(new Candidate(member, getPenalty(member, isLate)));
       }
@@ -94,11 +101,19 @@ record WriteTargets(
   }
 
   private int getPenalty(Member member, IntPredicate isLate) {
+    boolean isPreferred = member.isWarm() || (member.hasWork() && isSharedByStep());
     return (member.isLive() ? 0 : 16)
         + (member.isDraining() ? 8 : 0)
         + (state.getNodes().isDiskFull(member) ? 4 : 0)
         + (isLate.test(member.nodeId()) ? 2 : 0)
-        + (member.isWarm() || member.nodeId() == localId ? 0 : 1);
+        + (isPreferred || member.nodeId() == localId ? 0 : 1);
+  }
+
+  /** Slow nodes store replicas only if all input would saturate the few warm ones. */
+  private boolean isSharedByStep() {
+    Membership membership = state.getMembership();
+    return ProposalId.getKind(chunkId) == ProposalKind.INPUT
+        && !membership.canCarryLoad(membership.getWarmMembers().size());
   }
 
   private boolean isWritable(Member member) {

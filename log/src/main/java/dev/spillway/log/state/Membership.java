@@ -25,6 +25,7 @@ public final class Membership {
   private final Map<Integer, Member> membersByNodeId = new HashMap<>();
   private final Map<Integer, Member> liveMembersByIncarnation = new HashMap<>();
   private final PlacementPolicy placement;
+  private final PartitionLeaders partitionLeaders;
 
   public Membership(int epoch, List<Member> members) {
     this.epoch = epoch;
@@ -46,6 +47,7 @@ public final class Membership {
     liveMembers.forEach(
         member -> liveMembersByIncarnation.putIfAbsent(member.incarnation(), member));
     placement = new PlacementPolicy(this.members, getDurableCopyCount());
+    partitionLeaders = new PartitionLeaders(permanentMembers);
   }
 
   public PlacementPolicy getPlacement() {
@@ -106,7 +108,12 @@ public final class Membership {
 
   /** Returns whether {@code nodeCount} nodes are enough to take the work of all: two thirds. */
   public boolean canCarryLoad(long nodeCount) {
-    return 3 * nodeCount >= 2L * getPermanentCount();
+    return nodeCount >= getMinWorkingCount();
+  }
+
+  /** Returns the fewest nodes that {@link #canCarryLoad}. */
+  public int getMinWorkingCount() {
+    return Math.ceilDiv(2 * getPermanentCount(), 3);
   }
 
   public Optional<Member> findByNodeId(int nodeId) {
@@ -126,25 +133,21 @@ public final class Membership {
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
   public Member getOwner(int index) {
-    return getOwner(index, Member.WARM_STEP);
-  }
-
-  /** As {@link #getOwner}, but each {@link Member#rampStep} is a quarter of a node's share. */
-  public Member getPartitionLeader(int partition) {
-    int round = partition / Math.max(1, permanentMembers.size());
-    return getOwner(partition, 1 + round % Member.ALL_PARTITIONS_STEP);
-  }
-
-  private Member getOwner(int index, int requiredStep) {
-
     int homeCount = Math.max(1, permanentMembers.size());
     if (!permanentMembers.isEmpty()) {
       Member home = permanentMembers.get(Math.floorMod(index, homeCount));
-      if (home.isLive() && home.rampStep() >= requiredStep) {
+      if (home.isLive() && home.isWarm()) {
         return home;
       }
     }
     return getSubstitute(Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount));
+  }
+
+  /** As {@link #getOwner}, but each node's share follows its {@link Member#rampStep}. */
+  public Member getPartitionLeader(int partition) {
+    return partitionLeaders.hasLeaders()
+        ? partitionLeaders.getLeader(partition)
+        : getOwner(partition);
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.spillway.log.consensus.health.NodeSession;
 import dev.spillway.log.consensus.health.NodeSessions;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.NodePhase;
+import dev.spillway.log.consensus.health.StepBudget;
 import dev.spillway.log.consensus.raft.RaftReplica;
 import dev.spillway.log.state.Command.SetRampStep;
 import dev.spillway.log.state.Member;
@@ -16,7 +17,6 @@ import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.transport.Clock;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,20 +46,6 @@ final class HealthMonitor {
       this.health = health;
     }
   }
-
-  /** The step that a member would get if the cluster could spare it. */
-  private record Preference(Member member, int step, int peakStallPercent) {
-    /** An exchange costs two moves, so only a node that stalls twice as much causes one. */
-    int getStallRank() {
-      return -peakStallPercent * (member.isWarm() ? 1 : 2);
-    }
-  }
-
-  /** Only stalls decide between equal steps, because a node without work has no other symptom. */
-  private static final Comparator<Preference> SPARING_ORDER =
-      Comparator.comparingInt(Preference::step)
-          .thenComparingInt(Preference::getStallRank)
-          .thenComparingInt(preference -> preference.member().rampStep());
 
   private final Clock clock;
   private final LogConfig.Timing timing;
@@ -101,35 +87,44 @@ final class HealthMonitor {
         state.getNodes().getReports().stream()
             .anyMatch(report -> report.findOverloadReason().isPresent());
 
-    List<Preference> preferences = new ArrayList<>();
-    for (Member member : membership.getLiveMembers()) {
-      preferences.add(
-          new Preference(
-              member,
-              chooseRampStep(member, isStepDue, isOverloaded),
-              getTracker(member).health.getPeakStallPercent()));
-    }
-    preferences.sort(SPARING_ORDER);
-    long workingCount = membership.getLiveMembers().stream().filter(this::canWork).count();
     List<SetRampStep> changes = new ArrayList<>();
-    for (Preference preference : preferences) {
-      Member member = preference.member();
-      int step;
+    List<Member> candidates = new ArrayList<>();
+    List<StepBudget.Request> requests = new ArrayList<>();
+    for (Member member : membership.getLiveMembers()) {
       if (isSilent(member)) {
-        step = Member.SILENT_STEP;
+        addChange(changes, member, Member.SILENT_STEP);
       } else if (!canWork(member)) {
-        step = member.isDraining() && !isTerminating(member) ? Member.WARM_STEP : 0;
-      } else if (replica.isRecovering() || !membership.canCarryLoad(workingCount - 1)) {
-        step = Member.WARM_STEP;
+        addChange(changes, member, isTerminating(member) ? 0 : Member.WARM_STEP);
       } else {
-        step = preference.step();
-        workingCount -= step == Member.WARM_STEP ? 0 : 1;
+        candidates.add(member);
+        requests.add(
+            new StepBudget.Request(
+                member.rampStep(),
+                replica.isRecovering()
+                    ? Member.WARM_STEP
+                    : chooseRampStep(member, isStepDue, isOverloaded),
+                getTracker(member).health.getPeakStallPercent()));
       }
-      if (step != member.rampStep()) {
-        changes.add(new SetRampStep(member.incarnation(), step));
-      }
+    }
+
+    int[] steps =
+        StepBudget.allocateSteps(requests, Member.WARM_STEP * membership.getMinWorkingCount());
+    // Key groups that moved right after a failure would need the failed node's delivered slices again.
+    boolean mayBecomeWarm =
+        isStepDue || !isLoadHigh || replica.isRecovering() || membership.getWarmMembers().isEmpty();
+    for (int index = 0; index < steps.length; index++) {
+      Member member = candidates.get(index);
+      int maxStep =
+          member.isWarm() || mayBecomeWarm ? Member.WARM_STEP : Member.ALL_PARTITIONS_STEP;
+      addChange(changes, member, Math.min(steps[index], maxStep));
     }
     return changes;
+  }
+
+  private static void addChange(List<SetRampStep> changes, Member member, int step) {
+    if (step != member.rampStep()) {
+      changes.add(new SetRampStep(member.incarnation(), step));
+    }
   }
 
   private void measure(Membership membership, long elapsedMillis) {

@@ -1,0 +1,57 @@
+package dev.spillway.log.consensus.health;
+
+import dev.spillway.log.state.Member;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Limits the work that slow nodes give away, so that the others are not saturated. The steps of all
+ * nodes must add up to a minimum. Each missing step goes to the node that it saturates least.
+ *
+ * <p>For example, eight nodes need 30 steps. If three of them stall equally and ask for step 0,
+ * they get the steps 2, 2 and 1, where sparing two would leave the third with more work than ever.
+ */
+public final class StepBudget {
+  /** A node without work uses as much CPU time as this many steps add. */
+  private static final int IDLE_LOAD_STEPS = 3;
+
+  /** This stall percentage doubles the cost of a node's load. */
+  private static final int DOUBLING_STALL_PERCENT = 5;
+
+  /** A move costs retries, so a step that a node does not have yet counts this much more. */
+  private static final double MOVE_FACTOR = 1.3;
+
+  /**
+   * One node that can work.
+   *
+   * @param requestedStep the step that it would get if the others had unlimited capacity
+   */
+  public record Request(int currentStep, int requestedStep, int stallPercent) {
+    private double computeCost(int step) {
+      return (IDLE_LOAD_STEPS + step)
+          * (DOUBLING_STALL_PERCENT + stallPercent)
+          * (step > currentStep ? MOVE_FACTOR : 1);
+    }
+  }
+
+  private StepBudget() {}
+
+  /** Returns each request's step. They add up to {@code minStepSum}, if there are enough nodes. */
+  public static int[] allocateSteps(List<Request> requests, int minStepSum) {
+    int[] steps = requests.stream().mapToInt(Request::requestedStep).toArray();
+    int stepSum = Math.min(minStepSum, Member.WARM_STEP * steps.length);
+    for (int missingCount = stepSum - IntStream.of(steps).sum(); missingCount > 0; missingCount--) {
+      int cheapestIndex =
+          IntStream.range(0, steps.length)
+              .filter(index -> steps[index] < Member.WARM_STEP)
+              .boxed()
+              .min(
+                  Comparator.comparingDouble(
+                      index -> requests.get(index).computeCost(steps[index] + 1)))
+              .orElseThrow();
+      steps[cheapestIndex]++;
+    }
+    return steps;
+  }
+}
