@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.combine.LeaderMonitor;
 import dev.spillway.dataflow.combine.UnitCoordinator;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
@@ -61,6 +62,7 @@ final class Pipeline implements Exchange.Receiver {
     blockServer = new BlockServer(context, exchange, outbox);
     units =
         new UnitCoordinator(context, environment.jobRunner(), outbox, config.maxKeysPerWindow());
+    new LeaderMonitor(context, units).start();
     states = new StateRegistry(context);
     merges =
         new MergeCoordinator(

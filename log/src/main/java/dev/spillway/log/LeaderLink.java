@@ -104,6 +104,12 @@ final class LeaderLink {
     return leaderId >= 0 && environment.clock().getMonotonicMillis() - lastFeedMillis <= millis;
   }
 
+  /** Returns the time until the next feed message is overdue, which is negative once it is. */
+  long getMillisUntilFeedOverdue() {
+    long maxIntervalMillis = config.timing().getIdleMillis() + config.timing().getTickMillis();
+    return lastFeedMillis + maxIntervalMillis - environment.clock().getMonotonicMillis();
+  }
+
   /** May be called from any thread. */
   boolean hasLeader() {
     return hasHeardLeaderWithin(LEADER_TIMEOUT_FACTOR * config.timing().electionTimeoutMillis());

@@ -206,6 +206,11 @@ public final class ReplicatedLog {
     return hasLeader() ? link.getLeaderId() : -1;
   }
 
+  /** Returns the time until the leader's next message is overdue, or 0 or less once it is. */
+  public long getMillisUntilLeaderOverdue() {
+    return link.getMillisUntilFeedOverdue();
+  }
+
   /** Returns the node whose feed arrived last. */
   public Leadership getLeadership() {
     return link.getLeadership();

@@ -72,6 +72,9 @@ public final class UnitCoordinator {
   /** The own jobs whose slice is open. */
   private final List<UnitJob> openJobs = new ArrayList<>();
 
+  /** The shards of an overdue leader's units whose slice is open. */
+  private final List<UnitJob> earlyShardJobs = new ArrayList<>();
+
   /** {@code maxKeyCount} is the limit of the keys that one table may hold for an open window. */
   public UnitCoordinator(NodeContext context, JobRunner runner, Outbox outbox, long maxKeyCount) {
     this.context = context;
@@ -135,6 +138,38 @@ public final class UnitCoordinator {
     }
     openJobs.forEach(UnitJob::closeIfComplete);
     openJobs.removeIf(UnitJob::isClosed);
+    earlyShardJobs.forEach(UnitJob::closeIfComplete);
+    earlyShardJobs.removeIf(UnitJob::isClosed);
+  }
+
+  /**
+   * Starts this node's shards of the open units of {@code leader}, whose feed is overdue. Nothing
+   * commits until a successor is elected, so the executors are idle now, and have a backlog then.
+   */
+  void startEarlyShards(Member leader) {
+    Assignment assignment = new Assignment(context.getState());
+    for (Slice slice : context.getState().getWindows().getSlices()) {
+      CoverUnit unit = slice.isClosed() ? null : slice.findUnit(leader.incarnation()).orElse(null);
+      if (unit == null || context.getState().getWaitingViews().isAnyInPlan(slice)) {
+        continue;
+      }
+
+      for (int shard = 0; shard < Source.UnitPart.getShardCount(unit); shard++) {
+        Source.UnitPart part = Source.UnitPart.forWholeUnit(slice, unit).withShard(shard);
+        if (assignment.listShardProducers(part).getFirst().incarnation() == context.incarnation()
+            && earlyShardJobs.stream()
+                .noneMatch(job -> job.getSlice() == slice && job.getPart().equals(part))
+            && budget.trySpend(part.getRecordCount(unit))) {
+          listScans(slice).forEach(scan -> openJob(slice, unit, part, scan));
+        }
+      }
+    }
+    earlyShardJobs.forEach(UnitJob::flush);
+  }
+
+  /** Ends the jobs of {@link #startEarlyShards}, because the leader has continued. */
+  void cancelEarlyShards() {
+    List.copyOf(earlyShardJobs).forEach(this::cancel);
   }
 
   /** Starts to compute what {@code interval} lacks of a unit. Returns whether that is under way. */
@@ -328,6 +363,7 @@ public final class UnitCoordinator {
     job.cancel();
     jobs.remove(job);
     openJobs.remove(job);
+    earlyShardJobs.remove(job);
   }
 
   private void openJob(Slice slice, CoverUnit unit, Source.UnitPart part, ScanPlanner.Scan scan) {
@@ -336,7 +372,7 @@ public final class UnitCoordinator {
     job.addNewChunks();
     job.closeIfComplete();
     if (!job.isClosed()) {
-      openJobs.add(job);
+      (part.isWhole() ? openJobs : earlyShardJobs).add(job);
     }
   }
 }

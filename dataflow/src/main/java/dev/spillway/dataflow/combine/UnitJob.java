@@ -66,7 +66,7 @@ final class UnitJob implements JobListener {
   /** Whether a window ends with the slice. Only such jobs are recorded in the stage metrics. */
   private final boolean endsWindow;
 
-  /** Whether the job began after its slice had closed, which only a late node causes. */
+  /** Whether the job computes a shard or began after its slice had closed, as for a late node. */
   private final boolean isRecovery;
 
   /**
@@ -143,7 +143,7 @@ final class UnitJob implements JobListener {
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
     trace = DelayTrace.startAt(deadlineMillis);
-    isRecovery = slice.isClosed();
+    isRecovery = slice.isClosed() || !part.isWhole();
     if (isRecovery) {
       endStep(Step.FAILOVER, findIngestNodeId());
     }
@@ -168,6 +168,11 @@ final class UnitJob implements JobListener {
       unflushedRecordCount = 0;
       job.flush();
     }
+  }
+
+  /** Starts the input that waits to fill a task. */
+  void flush() {
+    job.flush();
   }
 
   /** Closes the job once its slice has closed. */

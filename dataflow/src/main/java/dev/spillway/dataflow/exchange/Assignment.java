@@ -55,7 +55,13 @@ public record Assignment(SequencerState state) {
   /** Returns the nodes to ask for a shard, in order of preference. */
   public List<Member> listShardProducers(Source.UnitPart part) {
     Optional<Member> origin = state.getMembership().findByIncarnation(part.incarnation());
-    int originId = origin.map(Member::nodeId).orElse(-1);
+    // A fence must not move the shards that are being computed.
+    int originId =
+        state.getMembership().getMembers().stream()
+            .filter(member -> member.incarnation() == part.incarnation())
+            .map(Member::nodeId)
+            .findAny()
+            .orElse(-1);
     List<Member> members = getPlacement().listStandbys(originId);
     int bestRank = getPlacement().getStandbyRank(members.getFirst(), originId);
     int helperCount =

@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.vector.Bytes;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -151,13 +153,22 @@ public final class Membership {
   }
 
   /**
-   * Returns a node for work whose owner is down or slow. Consecutive indexes get different ones.
+   * Returns a node for work whose owner is down or slow. Consecutive indexes mostly get different
+   * ones. A failure moves only the failed node's own indexes: any other key group that moved with
+   * them would need the failed node's delivered slices again.
    */
   Member getSubstitute(int index) {
     if (ownerCandidates.isEmpty()) {
       throw new IllegalStateException("no live node can own index " + index);
     }
-    return ownerCandidates.get(Math.floorMod(index, ownerCandidates.size()));
+
+    Member preferred = members.get(Math.floorMod(index, members.size()));
+    return ownerCandidates.contains(preferred)
+        ? preferred
+        : Collections.max(
+            ownerCandidates,
+            Comparator.comparingLong(
+                member -> Bytes.mixBits((long) index << Integer.SIZE | member.nodeId())));
   }
 
   /** Returns the members that are not draining, live or not. */

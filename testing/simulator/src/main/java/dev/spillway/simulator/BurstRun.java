@@ -6,6 +6,7 @@ import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.Machine;
+import dev.spillway.simulator.cluster.NodeFault;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;
@@ -70,7 +71,13 @@ final class BurstRun {
     RAMP(10_000),
     STEP(4000),
     /** A ramp, after which all workers are killed just before a window ends. */
-    KILL(9000);
+    KILL(9000),
+
+    /** The same with a stall of the leader. */
+    STALL_LEADER(9000),
+
+    /** The same with a kill of the leader. */
+    KILL_LEADER(9000);
 
     private static final int KILL_MILLIS = 5000;
 
@@ -78,6 +85,10 @@ final class BurstRun {
 
     Shape(int burstMillis) {
       this.burstMillis = burstMillis;
+    }
+
+    private boolean hasFault() {
+      return this != RAMP && this != STEP;
     }
   }
 
@@ -156,7 +167,7 @@ final class BurstRun {
   }
 
   private List<Long> listMeasured(NavigableMap<Long, Long> millisByWindowEnd) {
-    long startMillis = onsetMillis + (setup.shape() == Shape.KILL ? Shape.KILL_MILLIS : 0);
+    long startMillis = onsetMillis + (setup.shape().hasFault() ? Shape.KILL_MILLIS : 0);
     return List.copyOf(
         millisByWindowEnd.subMap(startMillis, onsetMillis + setup.shape().burstMillis).values());
   }
@@ -198,9 +209,9 @@ final class BurstRun {
     world.runAt(
         onsetMillis + (setup.shape() == Shape.STEP ? 0 : RAMP_MILLIS / 4),
         () -> setContention(nodeHosts, HARDWARE.nodeCores(), nodeSteals, PEAK_NODE_CORES));
-    if (setup.shape() == Shape.KILL) {
+    if (setup.shape().hasFault()) {
       long endMillis = Math.ceilDiv(onsetMillis + Shape.KILL_MILLIS, 1000) * 1000;
-      world.runAt(endMillis - KILL_LEAD_MILLIS, this::killWorkers);
+      world.runAt(endMillis - KILL_LEAD_MILLIS, this::injectFault);
     }
     world.runAt(onsetMillis + setup.shape().burstMillis, this::readCosts);
   }
@@ -210,6 +221,14 @@ final class BurstRun {
     for (int index = 0; index < hosts.size(); index++) {
       double stealShare = stealPercents.get(index % stealPercents.size()) / 100.0;
       hosts.get(index).getCpus().setContention(coreCount, stealShare, fixedLoadCores);
+    }
+  }
+
+  private void injectFault() {
+    switch (setup.shape()) {
+      case STALL_LEADER -> NodeFault.STALL.inject(world, cluster.pickMachine(true));
+      case KILL_LEADER -> NodeFault.KILL.inject(world, cluster.pickMachine(true));
+      default -> killWorkers();
     }
   }
 
