@@ -29,7 +29,7 @@ public interface PeerNetwork {
   void sendToAddress(Address address, ByteBuffer... parts);
 
   /**
-   * Returns the recent TCP retransmissions per {@link PeerChannel#CONSENSUS} message to {@code
+   * Returns the recent necessary TCP retransmissions per {@link PeerChannel#CONSENSUS} message to {@code
    * nodeId}, or 0 if the operating system does not report them.
    */
   double getRetransmissionRate(int nodeId);

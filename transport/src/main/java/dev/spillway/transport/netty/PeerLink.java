@@ -28,7 +28,7 @@ final class PeerLink implements Session {
   private final RetransmissionRate retransmissions = new RetransmissionRate();
   private @Nullable Channel channel;
   private int unsampledMessageCount;
-  private long sampledRetransmissionCount;
+  private LossCounter losses = new LossCounter();
 
   /** True from the start of an attempt until the retry delay after its connection has closed. */
   private boolean started;
@@ -65,9 +65,7 @@ final class PeerLink implements Session {
         && channel instanceof EpollSocketChannel socket
         && socket.isActive()
         && ++unsampledMessageCount == MESSAGES_PER_SAMPLE) {
-      long retransmissionCount = socket.tcpInfo().totalRetrans();
-      retransmissions.record(MESSAGES_PER_SAMPLE, retransmissionCount - sampledRetransmissionCount);
-      sampledRetransmissionCount = retransmissionCount;
+      retransmissions.record(MESSAGES_PER_SAMPLE, losses.readNewLossCount(socket));
       unsampledMessageCount = 0;
     }
   }
@@ -101,7 +99,7 @@ final class PeerLink implements Session {
     }
     SocketOptions.enableUnacknowledgedTimeout(authenticated);
     channel = authenticated;
-    sampledRetransmissionCount = 0;
+    losses = new LossCounter();
     flush();
   }
 
