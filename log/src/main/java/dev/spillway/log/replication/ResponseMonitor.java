@@ -86,6 +86,11 @@ public final class ResponseMonitor {
         || (oldest != null && nowNanos - oldest.getValue() >= 0);
   }
 
+  /** Returns the number of this node's requests that {@code nodeId} has not answered. */
+  int getPendingCount(int nodeId) {
+    return getPeer(nodeId, clock.getMonotonicNanos()).deadlineNanosByChunk.size();
+  }
+
   /**
    * Returns whether a late node should get a request that nothing waits for, to see whether it has
    * recovered. One at a time, so that no queue grows toward it.

@@ -2,28 +2,31 @@ package dev.spillway.log.replication;
 
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.PlacementPolicy;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Chooses the nodes to which node {@code localId} sends one chunk, by their health and by the
- * {@link PlacementPolicy}.
+ * {@link PlacementPolicy}. Those are its successors in the ring, unless their queues are longer than
+ * those of other nodes. A saturated node therefore gets only as many copies as it can store.
  *
+ * @param getPendingCount returns the number of requests that a node has not answered
  * @param storedIds the nodes that have synced the chunk
  * @param waitingIds the nodes that were asked to, and have not answered
  */
 record WriteTargets(
-    SequencerState state, int localId, long chunkId, List<Integer> storedIds, List<Integer> waitingIds) {
-  /** A node that could store the chunk. The lowest penalty is asked first. */
-  private record Candidate(Member member, int penalty) {}
+    SequencerState state, int localId, IntUnaryOperator getPendingCount, List<Integer> storedIds, List<Integer> waitingIds) {
+  /** A node without a queue has up to this many requests in flight. */
+  private static final int NORMAL_PENDING_COUNT = 2;
+
+  /** A node that could store the chunk. The penalty counts first, then the zone, then the load. */
+  private record Candidate(Member member, int penalty, int load) {}
 
   /**
    * Returns at most {@code maxCount} nodes that were not asked yet, best first: this one, then its
@@ -33,19 +36,16 @@ record WriteTargets(
    */
   List<Integer> selectNodeIds(IntPredicate isLate, int maxCount, boolean isLastResort) {
     List<Candidate> candidates = new ArrayList<>();
-    List<Member> ring =
-        isSharedByStep()
-            ? getPlacement().listWeightedRingFrom(localId, ProposalId.getCounter(chunkId))
-            : getPlacement().listRingFrom(localId);
-    for (Member member : ring) {
+    for (Member member : getPlacement().listRingFrom(localId)) {
       if (!waitingIds.contains(member.nodeId()) && !storedIds.contains(member.nodeId())) {
-        candidates.add(new Candidate(member, getPenalty(member, isLate)));
+        candidates.add(new Candidate(member, getPenalty(member, isLate), estimateLoad(member)));
       }
     }
     List<Integer> targetIds = new ArrayList<>();
     Comparator<Candidate> preference =
         Comparator.comparingInt(Candidate::penalty)
-            .thenComparingInt(candidate -> getZoneWeight(candidate.member.nodeId(), targetIds));
+            .thenComparingInt(candidate -> getZoneWeight(candidate.member.nodeId(), targetIds))
+            .thenComparingInt(Candidate::load);
     while (targetIds.size() < maxCount) {
       List<Integer> expectedIds = concat(storedIds, targetIds);
       boolean isNeeded = !getPlacement().isDurable(concat(expectedIds, waitingIds));
@@ -101,19 +101,19 @@ record WriteTargets(
   }
 
   private int getPenalty(Member member, IntPredicate isLate) {
-    boolean isPreferred = member.isWarm() || (member.hasWork() && isSharedByStep());
     return (member.isLive() ? 0 : 16)
         + (member.isDraining() ? 8 : 0)
         + (state.getNodes().isDiskFull(member) ? 4 : 0)
         + (isLate.test(member.nodeId()) ? 2 : 0)
-        + (isPreferred || member.nodeId() == localId ? 0 : 1);
+        + (member.hasWork() || member.nodeId() == localId ? 0 : 1);
   }
 
-  /** Slow nodes store replicas only if all input would saturate the few warm ones. */
-  private boolean isSharedByStep() {
-    Membership membership = state.getMembership();
-    return ProposalId.getKind(chunkId) == ProposalKind.INPUT
-        && !membership.canCarryLoad(membership.getWarmMembers().size());
+  /** Returns the requests that are queued at {@code member}, plus the steps that it lacks. */
+  private int estimateLoad(Member member) {
+    return member.nodeId() == localId
+        ? 0
+        : Math.max(0, getPendingCount.applyAsInt(member.nodeId()) - NORMAL_PENDING_COUNT)
+            + (Member.WARM_STEP - member.rampStep());
   }
 
   private boolean isWritable(Member member) {

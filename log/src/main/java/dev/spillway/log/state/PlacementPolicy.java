@@ -155,33 +155,6 @@ public final class PlacementPolicy {
   }
 
   /**
-   * As {@link #listRingFrom}, but the two replicas of the chunk with {@code chunkCounter} follow
-   * {@code nodeId} directly. Each node gets replicas in proportion to its step.
-   *
-   * <p>For that, a node occupies one position of the ring per step, and the replicas are one and two
-   * full shares after a position of {@code nodeId}. Among warm nodes, those are its successors.
-   */
-  public List<Member> listWeightedRingFrom(int nodeId, long chunkCounter) {
-    List<Member> members = listRingFrom(nodeId);
-    List<Member> memberByPosition = new ArrayList<>();
-    for (Member member : members) {
-      if (member.isActive() && member.hasWork()) {
-        memberByPosition.addAll(Collections.nCopies(member.rampStep(), member));
-      }
-    }
-
-    int ownPosition = Math.floorMod(chunkCounter, Math.max(1, members.getFirst().rampStep()));
-    for (int copyIndex = ChunkTable.REPLICA_COUNT - 1; copyIndex > 0; copyIndex--) {
-      int position = ownPosition + copyIndex * Member.WARM_STEP;
-      if (position < memberByPosition.size()) {
-        members.remove(memberByPosition.get(position));
-        members.add(1, memberByPosition.get(position));
-      }
-    }
-    return members;
-  }
-
-  /**
    * Returns the live members in the order in which they stand in for {@code nodeId}: healthy ones
    * first, among those the ones in other zones, and the node itself last.
    */

@@ -10,10 +10,10 @@ import java.util.Collection;
  * @param stallPercent the result of the node's {@link StallMeter}
  */
 public record HealthSample(long roundTripMillis, long inputDelayMillis, long stallPercent) {
-  /** On a cluster whose median is near 0, this corresponds to a steal time of about 30%. */
+  /** On a cluster whose best nodes are near 0, this corresponds to a steal time of about 30%. */
   private static final long STALL_MARGIN_PERCENT = 5;
 
-  /** The limits follow the median node, so a cause that all nodes share makes none of them slow. */
+  /** The limits follow the other nodes, so a cause that all nodes share makes none of them slow. */
   public static HealthSample computeLimits(Collection<HealthSample> samples) {
     return new HealthSample(
         SlownessDetector.computeLimitMillis(
@@ -22,7 +22,19 @@ public record HealthSample(long roundTripMillis, long inputDelayMillis, long sta
             samples.stream()
                 .mapToLong(HealthSample::inputDelayMillis)
                 .filter(millis -> millis > 0)),
-        SlownessDetector.computeLimit(
-            samples.stream().mapToLong(HealthSample::stallPercent), STALL_MARGIN_PERCENT));
+        computeStallLimit(samples));
+  }
+
+  /** Follows the best quarter of the nodes, because half of them can be starved at once. */
+  private static long computeStallLimit(Collection<HealthSample> samples) {
+    int referenceCount = Math.max(2, Math.ceilDiv(samples.size(), 4));
+    long referencePercent =
+        samples.stream()
+            .mapToLong(HealthSample::stallPercent)
+            .sorted()
+            .limit(referenceCount)
+            .max()
+            .orElse(0);
+    return 2 * referencePercent + STALL_MARGIN_PERCENT;
   }
 }

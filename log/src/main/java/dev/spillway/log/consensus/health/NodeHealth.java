@@ -9,9 +9,9 @@ import dev.spillway.transport.Clock;
  * recovery time. Each relapse makes that time four times as long.
  *
  * <ul>
- *   <li>A long round trip delays every window however little work the node has, so it gets step 0.
+ *   <li>A long round trip with timers on time is a slow link. It delays every window however little work the node has, so it gets step 0.
  *   <li>Late timers show a lack of CPU time. The later they are, the lower the step.
- *   <li>Late input is often only overload, which moving all work would pass on to the other nodes.
+ *   <li>Late input, or a long round trip with late timers, is often only overload, which moving all work would pass on to the other nodes.
  *       It costs one step per second.
  * </ul>
  *
@@ -67,10 +67,12 @@ public final class NodeHealth {
     long stallExcess = sample.stallPercent() - limits.stallPercent();
     long maxStallExcess = step == Member.WARM_STEP ? 0 : -STALL_PERCENT_PER_STEP;
     boolean areTimersLate = stallExcess > maxStallExcess;
-    boolean isInputLate = sample.inputDelayMillis() > limits.inputDelayMillis();
+    boolean isAnswerLate = sample.roundTripMillis() > limits.roundTripMillis();
+    boolean isInputLate =
+        sample.inputDelayMillis() > limits.inputDelayMillis() || (isAnswerLate && areTimersLate);
     boolean lacksCapacity = capacity.record(areTimersLate || isInputLate, elapsedMillis);
     boolean isRoundTripLong =
-        roundTrip.record(sample.roundTripMillis() > limits.roundTripMillis(), elapsedMillis);
+        roundTrip.record(isAnswerLate && !areTimersLate, elapsedMillis);
 
     long limit = isRoundTripLong ? 0 : Member.WARM_STEP;
     if (lacksCapacity && stallExcess > 0) {
@@ -83,9 +85,10 @@ public final class NodeHealth {
     boolean isSlow = lacksCapacity || isRoundTripLong;
     maxStep = isSlow ? Math.clamp(limit, 0, maxStep) : Member.WARM_STEP;
     healthyMillis = isSlow ? 0 : healthyMillis + elapsedMillis;
+    long stallPercent = isRoundTripLong ? 100 : sample.stallPercent();
     peakStallPercent =
         Math.max(
-            lacksCapacity && areTimersLate ? (double) sample.stallPercent() : 0,
+            isSlow ? (double) stallPercent : 0,
             peakStallPercent * Math.exp(-elapsedMillis / PEAK_MEMORY_MILLIS));
   }
 
@@ -104,7 +107,7 @@ public final class NodeHealth {
     return maxStep;
   }
 
-  /** Returns the highest stall percentage with which the node was slow, decayed by its age. */
+  /** Returns the highest stall percentage with which the node was slow, decayed by its age. A slow link counts as 100. */
   public int getPeakStallPercent() {
     return (int) peakStallPercent;
   }

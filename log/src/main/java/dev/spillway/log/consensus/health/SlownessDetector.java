@@ -24,15 +24,10 @@ public final class SlownessDetector {
     levelMillis = isSlow ? thresholdMillis : 0;
   }
 
-  /** Returns the longest delay that is no outlier among {@code delaysMillis}. */
+  /** Returns the longest delay that is no outlier: twice the median of {@code delaysMillis}, and a margin. */
   public static long computeLimitMillis(LongStream delaysMillis) {
-    return computeLimit(delaysMillis, MARGIN_MILLIS);
-  }
-
-  /** An outlier exceeds twice the median of {@code values} by more than {@code margin}. */
-  static long computeLimit(LongStream values, long margin) {
-    long[] sorted = values.sorted().toArray();
-    return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + margin;
+    long[] sorted = delaysMillis.sorted().toArray();
+    return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + MARGIN_MILLIS;
   }
 
   /** Notes the last {@code elapsedMillis}, and returns whether the node is slow and an outlier. */
