@@ -11,7 +11,7 @@ import java.util.Collection;
  */
 public record HealthSample(long roundTripMillis, long inputDelayMillis, long stallPercent) {
   /** On a cluster whose best nodes are near 0, this corresponds to a steal time of about 30%. */
-  private static final long STALL_MARGIN_PERCENT = 5;
+  private static final long STALL_MARGIN_PERCENT = 6;
 
   /** The limits follow the other nodes, so a cause that all nodes share makes none of them slow. */
   public static HealthSample computeLimits(Collection<HealthSample> samples) {
@@ -35,6 +35,6 @@ public record HealthSample(long roundTripMillis, long inputDelayMillis, long sta
             .limit(referenceCount)
             .max()
             .orElse(0);
-    return 2 * referencePercent + STALL_MARGIN_PERCENT;
+    return 3 * referencePercent / 2 + STALL_MARGIN_PERCENT;
   }
 }

@@ -12,7 +12,7 @@ import dev.spillway.transport.Clock;
  *   <li>A long round trip with timers on time is a slow link. It delays every window however little work the node has, so it gets step 0.
  *   <li>Late timers show a lack of CPU time. The later they are, the lower the step.
  *   <li>Late input, or a long round trip with late timers, is often only overload, which moving all work would pass on to the other nodes.
- *       It costs one step per second.
+ *       It costs one step per second, and the first only while two thirds of the nodes stay warm.
  * </ul>
  *
  * <p>For example, with a limit of 7 for the stall percentage, a node that reaches 10 falls to step
@@ -60,9 +60,13 @@ public final class NodeHealth {
     healthyMillis = isSlow ? 0 : MAX_RECOVERY_MILLIS;
   }
 
-  /** Notes the last {@code elapsedMillis}, at whose end the node has {@code currentStep}. */
+  /**
+   * Notes the last {@code elapsedMillis}, at whose end the node has {@code currentStep}.
+   *
+   * @param canSpareWarmNode whether two thirds of the nodes would stay warm without one more
+   */
   public void record(
-      int currentStep, HealthSample sample, HealthSample limits, long elapsedMillis) {
+      int currentStep, HealthSample sample, HealthSample limits, boolean canSpareWarmNode, long elapsedMillis) {
     recordStep(currentStep, elapsedMillis);
     long stallExcess = sample.stallPercent() - limits.stallPercent();
     long maxStallExcess = step == Member.WARM_STEP ? 0 : -STALL_PERCENT_PER_STEP;
@@ -79,7 +83,7 @@ public final class NodeHealth {
       limit =
           Math.min(limit, Member.ALL_PARTITIONS_STEP - 1 - stallExcess / STALL_PERCENT_PER_STEP);
     }
-    if (lacksCapacity && isInputLate && millisSinceFall >= INPUT_STEP_MILLIS) {
+    if (lacksCapacity && isInputLate && millisSinceFall >= INPUT_STEP_MILLIS && (step < Member.WARM_STEP || canSpareWarmNode)) {
       limit = Math.min(limit, step - 1);
     }
     boolean isSlow = lacksCapacity || isRoundTripLong;

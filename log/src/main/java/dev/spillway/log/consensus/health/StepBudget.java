@@ -10,14 +10,17 @@ import java.util.stream.IntStream;
  * nodes must add up to a minimum. Each missing step goes to the node that it saturates least.
  *
  * <p>For example, eight nodes need 30 steps. If three of them stall equally and ask for step 0,
- * they get the steps 2, 2 and 1, where sparing two would leave the third with more work than ever.
+ * two of them get the steps 3 and 2, where sparing two would leave the third with more work than ever.
  */
 public final class StepBudget {
   /** A node without work uses as much CPU time as this many steps add. */
-  private static final int IDLE_LOAD_STEPS = 3;
+  private static final int IDLE_LOAD_STEPS = 2;
 
   /** This stall percentage doubles the cost of a node's load. */
   private static final int DOUBLING_STALL_PERCENT = 5;
+
+  /** With its first step a node can delay every window, so that step counts this much more. */
+  private static final double FIRST_STEP_FACTOR = 1.6;
 
   /** A move costs retries, so a step that a node does not have yet counts this much more. */
   private static final double MOVE_FACTOR = 1.3;
@@ -31,6 +34,7 @@ public final class StepBudget {
     private double computeCost(int step) {
       return (IDLE_LOAD_STEPS + step)
           * (DOUBLING_STALL_PERCENT + stallPercent)
+          * (step == 1 ? FIRST_STEP_FACTOR : 1)
           * (step > currentStep ? MOVE_FACTOR : 1);
     }
   }

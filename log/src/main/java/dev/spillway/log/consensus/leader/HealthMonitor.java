@@ -134,10 +134,11 @@ final class HealthMonitor {
     }
     List<HealthSample> samples = members.stream().map(this::takeSample).toList();
     HealthSample limits = HealthSample.computeLimits(samples);
+    boolean canSpareWarmNode = membership.canCarryLoad(membership.getWarmMembers().size() - 1);
     for (int index = 0; index < members.size(); index++) {
       Member member = members.get(index);
       Tracker tracker = getTracker(member);
-      tracker.health.record(member.rampStep(), samples.get(index), limits, elapsedMillis);
+      tracker.health.record(member.rampStep(), samples.get(index), limits, canSpareWarmNode, elapsedMillis);
       if (tracker.wasSilent && !member.isSilent()) {
         silenceTimeout.recordStall();
       }
