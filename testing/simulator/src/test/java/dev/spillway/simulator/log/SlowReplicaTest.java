@@ -92,6 +92,23 @@ class SlowReplicaTest {
     }
   }
 
+  /** Their equal delays raise the hedge timeout, so neither of them ever counts as late. */
+  @Test
+  void writesGoPastTwoSuccessorsThatSlowDownTogether() {
+    for (int delayMillis = 0; delayMillis < 400; delayMillis++) {
+      for (int distance = 1; distance <= 2; distance++) {
+        cluster.network.setChannelDelayNanos(
+            getLog(distance).getNodeId(),
+            PeerChannel.CHUNKS,
+            TimeUnit.MILLISECONDS.toNanos(delayMillis));
+      }
+      var _ = startAppend();
+      cluster.runForMillis(10);
+    }
+
+    assertThat(measureMillis(this::startAppend)).isLessThan(100);
+  }
+
   @Test
   void lostMessagesDoNotRaiseTheHedgeTimeout() {
     cluster.network.setConditions(
