@@ -14,6 +14,7 @@ import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Refusal.Cause;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
@@ -35,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +88,7 @@ final class InputAppender {
   private final ChunkReplicator replicator;
   private final StageMetrics stages;
   private final BooleanSupplier isServing;
+  private final Supplier<SequencerState> state;
   private final ChunkTimer timer;
 
   private final ReorderBuffer reorderBuffer;
@@ -113,13 +116,15 @@ final class InputAppender {
       ChunkStore store,
       ChunkReplicator replicator,
       StageMetrics stages,
-      BooleanSupplier isServing) {
+      BooleanSupplier isServing,
+      Supplier<SequencerState> state) {
     this.environment = environment;
     this.link = link;
     this.store = store;
     this.replicator = replicator;
     this.stages = stages;
     this.isServing = isServing;
+    this.state = state;
     timer = new ChunkTimer(environment.clock(), config.timing().chunkIntervalMillis());
     nextSealNanos = environment.clock().getMonotonicNanos();
 
@@ -224,12 +229,7 @@ final class InputAppender {
         && chunk.batches.size() < MAX_CHUNK_BATCHES) {
       Arrival arrival = arrivals.remove();
       ProducerBatch batch = arrival.batch();
-      Refusal refusal = findRefusal(batch.tableId(), failure).orElse(null);
-      Decision decision = refusal == null ? admission.admitBatch(slot.id, batch) : refuse(refusal);
-      if (decision instanceof Decision.Rejected(AppendResult outcome)) {
-        chunk.rejectionByIndex.put(chunk.batches.size(), outcome);
-      }
-      int length = decision instanceof Decision.Admitted ? batch.batch().remaining() : 0;
+      int length = shouldStore(chunk, batch, failure) ? batch.batch().remaining() : 0;
       chunk.arrivals.add(arrival);
       chunk.batches.add(batch.describe(length));
       chunk.byteCount += length;
@@ -256,6 +256,26 @@ final class InputAppender {
         });
     chunk.content = record.getContent();
     admission.onSealed(slot.id, chunk.batches);
+  }
+
+  /**
+   * Decides about the next batch of {@code chunk}, and notes a rejection there. The sequencer
+   * acknowledges the retry of a stored batch without its bytes, which would add to the overload
+   * that made the producer time out.
+   */
+  private boolean shouldStore(
+      PendingChunk chunk, ProducerBatch batch, Optional<StorageFailure> failure) {
+    if (state.get().getDeduplication().isStoredKafkaBatch(batch.describe(0))) {
+      return false;
+    }
+
+    Refusal refusal = findRefusal(batch.tableId(), failure).orElse(null);
+    Decision decision =
+        refusal == null ? admission.admitBatch(chunk.slot.id, batch) : refuse(refusal);
+    if (decision instanceof Decision.Rejected(AppendResult outcome)) {
+      chunk.rejectionByIndex.put(chunk.batches.size(), outcome);
+    }
+    return decision instanceof Decision.Admitted;
   }
 
   /** Returns the content of a chunk of this node that waits for the sequencer. */
@@ -325,7 +345,7 @@ final class InputAppender {
       AppendResult outcome = outcomes.get(index);
       Arrival arrival = chunk.arrivals.get(index);
       BatchDescriptor batch = chunk.batches.get(index);
-      if (outcome.status() == Status.REFUSED || batch.isRefused()) {
+      if (outcome.status() == Status.REFUSED || (batch.isRefused() && !outcome.isAcknowledged())) {
         reorderBuffer.suspendHolding(nowNanos);
       } else if (outcome.status() == Status.SEQUENCE_GAP
           && reorderBuffer.tryHold(arrival, nowNanos)) {

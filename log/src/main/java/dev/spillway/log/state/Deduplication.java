@@ -57,6 +57,16 @@ public final class Deduplication {
     return sources.findHistory(tableId, sourceId).flatMap(ProducerHistory::findSourcePosition);
   }
 
+  /** Returns whether {@code batch} is a Kafka producer's retry of a remembered, stored batch. */
+  public boolean isStoredKafkaBatch(BatchDescriptor batch) {
+    return batch.key().kind() == Kind.KAFKA
+        && kafka
+            .findHistory(batch.tableId(), batch.key().producerId(), batch.partition())
+            .map(history -> history.findRetryOutcome(batch))
+            .filter(AppendResult::isAcknowledged)
+            .isPresent();
+  }
+
   AppendResult sequence(
       BatchDescriptor batch, int incarnation, long nextOffset, long nowMillis, int entryVersion) {
     ProducerTable table =

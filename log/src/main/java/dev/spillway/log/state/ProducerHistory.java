@@ -135,14 +135,9 @@ final class ProducerHistory {
     if (source != null) {
       return judgeSourceRange(source, key, nowMillis);
     }
-    long[] batches = ring;
-    int slot = findSlot(KEY, pack(key));
-    if (slot < 0) {
-      batches = earlierBatches;
-      slot = findSlot(batches, batches.length, KEY, pack(key));
-    }
-    if (slot >= 0) {
-      return judgeRetry(batch, batches, slot);
+    AppendResult retryOutcome = findRetryOutcome(batch);
+    if (retryOutcome != null) {
+      return retryOutcome;
     }
     if (key.epoch() < epoch) {
       return AppendResult.reject(
@@ -158,6 +153,17 @@ final class ProducerHistory {
     boolean mayBeRenumbered =
         entryVersion > 8 ? key.epoch() > 0 : key.epoch() > epoch || !isEpochConfirmed;
     return mayBeRenumbered ? judgeRenumbered(batch, entryVersion) : null;
+  }
+
+  /** Returns null unless a remembered batch starts at the same sequence. Changes nothing. */
+  @Nullable AppendResult findRetryOutcome(BatchDescriptor batch) {
+    long[] batches = ring;
+    int slot = findSlot(KEY, pack(batch.key()));
+    if (slot < 0) {
+      batches = earlierBatches;
+      slot = findSlot(batches, batches.length, KEY, pack(batch.key()));
+    }
+    return slot < 0 ? null : judgeRetry(batch, batches, slot);
   }
 
   private @Nullable AppendResult judgeSourceRange(

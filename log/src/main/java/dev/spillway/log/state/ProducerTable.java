@@ -123,8 +123,12 @@ final class ProducerTable {
   }
 
   Optional<ProducerHistory> findHistory(int tableId, long producerId) {
+    return findHistory(tableId, producerId, 0);
+  }
+
+  Optional<ProducerHistory> findHistory(int tableId, long producerId, int partition) {
     return Optional.ofNullable(historiesByTable.get(tableId))
-        .map(histories -> histories.get(new Key(producerId, 0)));
+        .map(histories -> histories.get(new Key(producerId, partition)));
   }
 
   int getHistoryCount(int tableId) {

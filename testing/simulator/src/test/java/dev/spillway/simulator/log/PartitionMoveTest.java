@@ -43,6 +43,16 @@ class PartitionMoveTest {
   }
 
   @Test
+  void retryOfAStoredBatchIsAcknowledgedWithoutStoringItAgain() {
+    AppendResult first = cluster.await(appendBatch(OLD_LEADER_ID, 0));
+    cluster.runForMillis(10);
+
+    assertThat(cluster.await(appendBatch(NEW_LEADER_ID, 0)))
+        .isEqualTo(new AppendResult(Status.DUPLICATE, 0, first.arrivalMillis(), ""));
+    assertThat(cluster.logs.get(NEW_LEADER_ID).getQueuedRecordCount()).isZero();
+  }
+
+  @Test
   void reportsTheGapIfThePredecessorNeverArrives() {
     var first = appendBatch(NEW_LEADER_ID, 1);
     cluster.runForMillis(800);
