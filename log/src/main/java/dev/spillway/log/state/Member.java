@@ -57,11 +57,6 @@ public record Member(
     return isLive && rampStep > 0;
   }
 
-  /** Returns the node's share of the partitions, relative to those of the other nodes. */
-  int getPartitionWeight() {
-    return isLive ? Math.clamp(rampStep, 0, ALL_PARTITIONS_STEP) : 0;
-  }
-
   public boolean isSilent() {
     return isLive && rampStep == SILENT_STEP;
   }

@@ -145,9 +145,9 @@ public final class Membership {
     return getSubstitute(Math.floorMod(index, homeCount) + Math.floorDiv(index, homeCount));
   }
 
-  /** As {@link #getOwner}, but each node's share follows its {@link Member#rampStep}. */
+  /** As {@link #getOwner}, but each {@link Member#rampStep} is a quarter of a node's share. */
   public Member getPartitionLeader(int partition) {
-    return partitionLeaders.hasLeaders()
+    return partitionLeaders.hasSubstitutes()
         ? partitionLeaders.getLeader(partition)
         : getOwner(partition);
   }
@@ -165,10 +165,15 @@ public final class Membership {
     Member preferred = members.get(Math.floorMod(index, members.size()));
     return ownerCandidates.contains(preferred)
         ? preferred
-        : Collections.max(
-            ownerCandidates,
-            Comparator.comparingLong(
-                member -> Bytes.mixBits((long) index << Integer.SIZE | member.nodeId())));
+        : selectByHash(ownerCandidates, index);
+  }
+
+  /** Rendezvous hashing: the result changes only if it leaves {@code candidates}, or to a new one. */
+  static Member selectByHash(List<Member> candidates, int index) {
+    return Collections.max(
+        candidates,
+        Comparator.comparingLong(
+            member -> Bytes.mixBits((long) index << Integer.SIZE | member.nodeId())));
   }
 
   /** Returns the members that are not draining, live or not. */

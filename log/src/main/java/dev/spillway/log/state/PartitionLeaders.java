@@ -1,75 +1,63 @@
 package dev.spillway.log.state;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * Divides a table's partitions among nodes in proportion to their {@link
- * Member#getPartitionWeight}. Thread-safe.
+ * Assigns the partitions of a table to nodes, whatever their number. Thread-safe.
  *
- * <p>Partitions are assigned in <em>rounds</em> that have one home partition for each node, so the
- * shares hold for any number of them. A node keeps its home partition unless that would exceed its
- * share by more than half a partition. The others go to the nodes that lack the most. With the
- * weights 4, 2 and 4, the first three rounds are [0, 1, 2], [0, 0, 2] and [0, 1, 2].
+ * <p>Each node is the <em>home</em> of every n-th partition, and keeps a quarter of those per step.
+ * The others go to the nodes that keep all of theirs, whose shares differ by at most one partition.
+ * Within that bound a partition goes to the node with its highest hash, so that one change of a
+ * step leaves most other partitions in place. Each move costs the producers a retry.
  */
 final class PartitionLeaders {
-  private final List<Member> members;
-  private final int totalWeight;
+  private final List<Member> homes;
+  private final List<Member> substitutes;
 
-  /** By how many partitions each member is below its share, times {@link #totalWeight}. */
-  private final long[] deficits;
+  /** The substitutes that have got fewer partitions than the others so far. */
+  private final List<Member> nextSubstitutes = new ArrayList<>();
 
-  private final List<Member> assignedLeaders = new ArrayList<>();
-  private volatile List<Member> publishedLeaders = List.of();
+  private volatile List<Member> leaderByPartition = List.of();
 
-  PartitionLeaders(List<Member> members) {
-    this.members = members;
-    totalWeight = members.stream().mapToInt(Member::getPartitionWeight).sum();
-    deficits = new long[members.size()];
+  PartitionLeaders(List<Member> homes) {
+    this.homes = homes;
+    substitutes = homes.stream().filter(home -> hasStep(home, Member.ALL_PARTITIONS_STEP)).toList();
   }
 
-  /** Returns whether any member has a share, which {@link #getLeader} requires. */
-  boolean hasLeaders() {
-    return totalWeight > 0;
+  /** Returns whether a node keeps all its partitions, which {@link #getLeader} requires. */
+  boolean hasSubstitutes() {
+    return !substitutes.isEmpty();
   }
 
   Member getLeader(int partition) {
-    if (partition >= publishedLeaders.size()) {
-      assignRounds(2 * partition + 1);
+    if (partition >= leaderByPartition.size()) {
+      assignPartitions(2 * partition + 1);
     }
-    return publishedLeaders.get(partition);
+    return leaderByPartition.get(partition);
   }
 
-  private synchronized void assignRounds(int partitionCount) {
-    while (assignedLeaders.size() < partitionCount) {
-      assignRound();
+  private synchronized void assignPartitions(int partitionCount) {
+    List<Member> leaders = new ArrayList<>(leaderByPartition);
+    for (int partition = leaders.size(); partition < partitionCount; partition++) {
+      Member home = homes.get(partition % homes.size());
+      int requiredStep = 1 + partition / homes.size() % Member.ALL_PARTITIONS_STEP;
+      leaders.add(hasStep(home, requiredStep) ? home : takeSubstitute(partition));
     }
-    publishedLeaders = List.copyOf(assignedLeaders);
+    leaderByPartition = List.copyOf(leaders);
   }
 
-  private void assignRound() {
-    int firstPartition = assignedLeaders.size();
-    assignedLeaders.addAll(members);
-    List<Integer> movedPartitions = new ArrayList<>();
-    for (int index = 0; index < members.size(); index++) {
-      deficits[index] += (long) members.size() * members.get(index).getPartitionWeight();
-      if (2 * deficits[index] >= totalWeight) {
-        deficits[index] -= totalWeight;
-      } else {
-        movedPartitions.add(firstPartition + index);
-      }
+  private Member takeSubstitute(int partition) {
+    if (nextSubstitutes.isEmpty()) {
+      nextSubstitutes.addAll(substitutes);
     }
 
-    for (int partition : movedPartitions) {
-      int leaderIndex =
-          IntStream.range(0, members.size())
-              .boxed()
-              .max(Comparator.comparingLong(index -> deficits[index]))
-              .orElseThrow();
-      deficits[leaderIndex] -= totalWeight;
-      assignedLeaders.set(partition, members.get(leaderIndex));
-    }
+    Member substitute = Membership.selectByHash(nextSubstitutes, partition);
+    nextSubstitutes.remove(substitute);
+    return substitute;
+  }
+
+  private static boolean hasStep(Member member, int step) {
+    return member.isLive() && member.rampStep() >= step;
   }
 }

@@ -1,11 +1,10 @@
 package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import dev.spillway.transport.Address;
+import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,23 +20,30 @@ class MembershipTest {
   }
 
   @Test
-  void partitionsAreSharedInProportionToTheSteps() {
-    SplittableRandom random = new SplittableRandom(1);
-    for (int count = 0; count < 1_000; count++) {
-      int[] steps = random.ints(8, Member.SILENT_STEP, Member.WARM_STEP + 1).toArray();
-      steps[random.nextInt(steps.length)] = Member.WARM_STEP;
-      Membership membership = createMembership(steps);
-      List<Member> leaders =
-          IntStream.range(0, PARTITION_COUNT).mapToObj(membership::getPartitionLeader).toList();
-      double totalWeight =
-          membership.getMembers().stream().mapToInt(Member::getPartitionWeight).sum();
+  void nodesWithAllTheirPartitionsShareTheOthersEvenly() {
+    Membership membership = createMembership(5, 2, 5, 0, 3, 4, 1, 5);
+    List<Integer> leaderIds = listLeaderIds(membership, PARTITION_COUNT);
 
-      assertThat(leaders).allMatch(Member::hasWork);
-      for (Member member : membership.getMembers()) {
-        assertThat((double) leaders.stream().filter(member::equals).count())
-            .isCloseTo(PARTITION_COUNT * member.getPartitionWeight() / totalWeight, within(1.5));
-      }
+    assertThat(IntStream.of(1, 3, 4, 6).map(id -> Collections.frequency(leaderIds, id)))
+        .containsExactly(4, 0, 6, 2);
+    assertThat(IntStream.of(0, 2, 5, 7).map(id -> Collections.frequency(leaderIds, id)))
+        .containsOnly(11);
+  }
+
+  @Test
+  void stepOfOneNodeLeavesMostPartitionsOfOtherSlowNodesInPlace() {
+    int[] steps = IntStream.range(0, 64).map(id -> id % 3 == 0 ? 2 : 5).toArray();
+    List<Integer> before = listLeaderIds(createMembership(steps), 512);
+    long moveCount = 0;
+    for (int nodeId = 0; nodeId < steps.length; nodeId += 3) {
+      steps[nodeId] = 1;
+      List<Integer> after = listLeaderIds(createMembership(steps), 512);
+      steps[nodeId] = 2;
+      moveCount += IntStream.range(0, 512).filter(index -> !before.get(index).equals(after.get(index))).count();
     }
+
+    // The 22 slow nodes have given away 88 partitions.
+    assertThat(moveCount / 22).isLessThan(88 / 2);
   }
 
   @Test
@@ -57,6 +63,12 @@ class MembershipTest {
       assertThat(IntStream.range(0, 64).filter(index -> !before.getSubstitute(index).equals(failed)))
           .allMatch(index -> after.getSubstitute(index).equals(before.getSubstitute(index)));
     }
+  }
+
+  private static List<Integer> listLeaderIds(Membership membership, int partitionCount) {
+    return IntStream.range(0, partitionCount)
+        .mapToObj(partition -> membership.getPartitionLeader(partition).nodeId())
+        .toList();
   }
 
   private static Membership createMembership(int... steps) {
