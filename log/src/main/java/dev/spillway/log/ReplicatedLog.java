@@ -123,7 +123,8 @@ public final class ReplicatedLog {
         new LeaderLink(
             config, environment, network, this::getState, consensus::getStatus, store::isFull);
     appender =
-        new InputAppender(config, environment, link, store, replicator, stages, this::isServing, this::getState);
+        new InputAppender(
+            config, environment, link, store, replicator, stages, this::isServing, this::getState);
     link.setInputDelay(appender::getOldestPendingMillis);
     results =
         new ResultCommitter(environment.clock(), link, store, replicator, stages, this::getState);

@@ -29,8 +29,8 @@ public interface PeerNetwork {
   void sendToAddress(Address address, ByteBuffer... parts);
 
   /**
-   * Returns the recent necessary TCP retransmissions per {@link PeerChannel#CONSENSUS} message to {@code
-   * nodeId}, or 0 if the operating system does not report them.
+   * Returns the recent necessary TCP retransmissions per {@link PeerChannel#CONSENSUS} message to
+   * {@code nodeId}, or 0 if the operating system does not report them.
    */
   double getRetransmissionRate(int nodeId);
 }

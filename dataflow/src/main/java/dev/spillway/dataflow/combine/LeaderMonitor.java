@@ -35,7 +35,9 @@ public final class LeaderMonitor {
     context.mainLoop().schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::poll);
   }
 
-  /** Two polls must agree, because after a stall of this node the feed can wait behind the timer. */
+  /**
+   * Two polls must agree, because after a stall of this node the feed can wait behind the timer.
+   */
   private void poll() {
     if (context.computeQueue().isClosed()) {
       return;

@@ -240,7 +240,8 @@ public final class ChunkReplicator {
   }
 
   private WriteTargets getTargets(Transfer transfer) {
-    return new WriteTargets(state.get(), localId, monitor::getPendingCount, transfer.stored, transfer.waiting);
+    return new WriteTargets(
+        state.get(), localId, monitor::getPendingCount, transfer.stored, transfer.waiting);
   }
 
   private static boolean isLastResort(Transfer transfer) {

@@ -13,15 +13,19 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the nodes to which node {@code localId} sends one chunk, by their health and by the
- * {@link PlacementPolicy}. Those are its successors in the ring, unless their queues are longer than
- * those of other nodes. A saturated node therefore gets only as many copies as it can store.
+ * {@link PlacementPolicy}. Those are its successors in the ring, unless their queues are longer
+ * than those of other nodes. A saturated node therefore gets only as many copies as it can store.
  *
  * @param getPendingCount returns the number of requests that a node has not answered
  * @param storedIds the nodes that have synced the chunk
  * @param waitingIds the nodes that were asked to, and have not answered
  */
 record WriteTargets(
-    SequencerState state, int localId, IntUnaryOperator getPendingCount, List<Integer> storedIds, List<Integer> waitingIds) {
+    SequencerState state,
+    int localId,
+    IntUnaryOperator getPendingCount,
+    List<Integer> storedIds,
+    List<Integer> waitingIds) {
   /** A node without a queue has up to this many requests in flight. */
   private static final int NORMAL_PENDING_COUNT = 2;
 

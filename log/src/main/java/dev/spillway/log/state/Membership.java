@@ -2,7 +2,6 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.vector.Bytes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** An immutable view of the cluster's nodes, safe to share between threads. */
@@ -163,17 +163,18 @@ public final class Membership {
     }
 
     Member preferred = members.get(Math.floorMod(index, members.size()));
-    return ownerCandidates.contains(preferred)
-        ? preferred
-        : selectByHash(ownerCandidates, index);
+    return ownerCandidates.contains(preferred) ? preferred : selectByHash(ownerCandidates, index);
   }
 
-  /** Rendezvous hashing: the result changes only if it leaves {@code candidates}, or to a new one. */
+  /**
+   * Rendezvous hashing: the result changes only if it leaves {@code candidates}, or to a new one.
+   */
   static Member selectByHash(List<Member> candidates, int index) {
     return Collections.max(
         candidates,
         Comparator.comparingLong(
-            member -> Bytes.mixBits((long) index << Integer.SIZE | member.nodeId())));
+            member ->
+                new SplittableRandom((long) index << Integer.SIZE | member.nodeId()).nextLong()));
   }
 
   /** Returns the members that are not draining, live or not. */

@@ -39,7 +39,10 @@ class MembershipTest {
       steps[nodeId] = 1;
       List<Integer> after = listLeaderIds(createMembership(steps), 512);
       steps[nodeId] = 2;
-      moveCount += IntStream.range(0, 512).filter(index -> !before.get(index).equals(after.get(index))).count();
+      moveCount +=
+          IntStream.range(0, 512)
+              .filter(index -> !before.get(index).equals(after.get(index)))
+              .count();
     }
 
     // The 22 slow nodes have given away 88 partitions.
@@ -60,7 +63,8 @@ class MembershipTest {
     for (Member failed : before.getWarmMembers()) {
       Membership after = before.withMember(failed.toFenced(1));
 
-      assertThat(IntStream.range(0, 64).filter(index -> !before.getSubstitute(index).equals(failed)))
+      assertThat(
+              IntStream.range(0, 64).filter(index -> !before.getSubstitute(index).equals(failed)))
           .allMatch(index -> after.getSubstitute(index).equals(before.getSubstitute(index)));
     }
   }

@@ -19,7 +19,8 @@ final class LossCounter {
   private static final int DSACK_DUPS_OFFSET = 216;
 
   private static final ChannelOption<ByteBuffer> TCP_INFO_OPTION =
-      new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, DSACK_DUPS_OFFSET + Integer.BYTES);
+      new RawUnixChannelOption(
+          "TCP_INFO", IPPROTO_TCP, TCP_INFO, DSACK_DUPS_OFFSET + Integer.BYTES);
 
   private int previousRetransmissionCount;
   private int lossCount;

@@ -9,10 +9,12 @@ import dev.spillway.transport.Clock;
  * recovery time. Each relapse makes that time four times as long.
  *
  * <ul>
- *   <li>A long round trip with timers on time is a slow link. It delays every window however little work the node has, so it gets step 0.
+ *   <li>A long round trip with timers on time is a slow link. It delays every window however little
+ *       work the node has, so it gets step 0.
  *   <li>Late timers show a lack of CPU time. The later they are, the lower the step.
- *   <li>Late input, or a long round trip with late timers, is often only overload, which moving all work would pass on to the other nodes.
- *       It costs one step per second, and the first only while two thirds of the nodes stay warm.
+ *   <li>Late input, or a long round trip with late timers, is often only overload, which moving all
+ *       work would pass on to the other nodes. It costs one step per second, and the first only
+ *       while two thirds of the nodes stay warm.
  * </ul>
  *
  * <p>For example, with a limit of 7 for the stall percentage, a node that reaches 10 falls to step
@@ -66,7 +68,11 @@ public final class NodeHealth {
    * @param canSpareWarmNode whether two thirds of the nodes would stay warm without one more
    */
   public void record(
-      int currentStep, HealthSample sample, HealthSample limits, boolean canSpareWarmNode, long elapsedMillis) {
+      int currentStep,
+      HealthSample sample,
+      HealthSample limits,
+      boolean canSpareWarmNode,
+      long elapsedMillis) {
     recordStep(currentStep, elapsedMillis);
     long stallExcess = sample.stallPercent() - limits.stallPercent();
     long maxStallExcess = step == Member.WARM_STEP ? 0 : -STALL_PERCENT_PER_STEP;
@@ -75,15 +81,17 @@ public final class NodeHealth {
     boolean isInputLate =
         sample.inputDelayMillis() > limits.inputDelayMillis() || (isAnswerLate && areTimersLate);
     boolean lacksCapacity = capacity.record(areTimersLate || isInputLate, elapsedMillis);
-    boolean isRoundTripLong =
-        roundTrip.record(isAnswerLate && !areTimersLate, elapsedMillis);
+    boolean isRoundTripLong = roundTrip.record(isAnswerLate && !areTimersLate, elapsedMillis);
 
     long limit = isRoundTripLong ? 0 : Member.WARM_STEP;
     if (lacksCapacity && stallExcess > 0) {
       limit =
           Math.min(limit, Member.ALL_PARTITIONS_STEP - 1 - stallExcess / STALL_PERCENT_PER_STEP);
     }
-    if (lacksCapacity && isInputLate && millisSinceFall >= INPUT_STEP_MILLIS && (step < Member.WARM_STEP || canSpareWarmNode)) {
+    if (lacksCapacity
+        && isInputLate
+        && millisSinceFall >= INPUT_STEP_MILLIS
+        && (step < Member.WARM_STEP || canSpareWarmNode)) {
       limit = Math.min(limit, step - 1);
     }
     boolean isSlow = lacksCapacity || isRoundTripLong;
@@ -111,7 +119,10 @@ public final class NodeHealth {
     return maxStep;
   }
 
-  /** Returns the highest stall percentage with which the node was slow, decayed by its age. A slow link counts as 100. */
+  /**
+   * Returns the highest stall percentage with which the node was slow, decayed by its age. A slow
+   * link counts as 100.
+   */
   public int getPeakStallPercent() {
     return (int) peakStallPercent;
   }

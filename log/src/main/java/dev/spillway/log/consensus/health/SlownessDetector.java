@@ -24,7 +24,10 @@ public final class SlownessDetector {
     levelMillis = isSlow ? thresholdMillis : 0;
   }
 
-  /** Returns the longest delay that is no outlier: twice the median of {@code delaysMillis}, and a margin. */
+  /**
+   * Returns the longest delay that is no outlier: twice the median of {@code delaysMillis}, and a
+   * margin.
+   */
   public static long computeLimitMillis(LongStream delaysMillis) {
     long[] sorted = delaysMillis.sorted().toArray();
     return sorted.length == 0 ? Long.MAX_VALUE : 2 * sorted[sorted.length / 2] + MARGIN_MILLIS;

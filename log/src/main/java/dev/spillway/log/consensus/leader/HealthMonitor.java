@@ -6,9 +6,9 @@ import dev.spillway.log.consensus.health.HealthSample;
 import dev.spillway.log.consensus.health.NodeHealth;
 import dev.spillway.log.consensus.health.NodeSession;
 import dev.spillway.log.consensus.health.NodeSessions;
+import dev.spillway.log.consensus.health.StepBudget;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.NodePhase;
-import dev.spillway.log.consensus.health.StepBudget;
 import dev.spillway.log.consensus.raft.RaftReplica;
 import dev.spillway.log.state.Command.SetRampStep;
 import dev.spillway.log.state.Member;
@@ -109,7 +109,8 @@ final class HealthMonitor {
 
     int[] steps =
         StepBudget.allocateSteps(requests, Member.WARM_STEP * membership.getMinWorkingCount());
-    // Key groups that moved right after a failure would need the failed node's delivered slices again.
+    // Key groups that moved right after a failure would need the failed node's delivered slices
+    // again.
     boolean mayBecomeWarm =
         isStepDue || !isLoadHigh || replica.isRecovering() || membership.getWarmMembers().isEmpty();
     for (int index = 0; index < steps.length; index++) {
@@ -138,7 +139,8 @@ final class HealthMonitor {
     for (int index = 0; index < members.size(); index++) {
       Member member = members.get(index);
       Tracker tracker = getTracker(member);
-      tracker.health.record(member.rampStep(), samples.get(index), limits, canSpareWarmNode, elapsedMillis);
+      tracker.health.record(
+          member.rampStep(), samples.get(index), limits, canSpareWarmNode, elapsedMillis);
       if (tracker.wasSilent && !member.isSilent()) {
         silenceTimeout.recordStall();
       }

@@ -23,8 +23,10 @@ class StepBudgetTest {
 
   @Test
   void noiseInTheStallsMovesNothing() {
-    assertThat(allocateSteps(5, new Request(2, 0, 14), new Request(3, 0, 19))).containsExactly(2, 3);
-    assertThat(allocateSteps(5, new Request(2, 0, 19), new Request(3, 0, 14))).containsExactly(2, 3);
+    assertThat(allocateSteps(5, new Request(2, 0, 14), new Request(3, 0, 19)))
+        .containsExactly(2, 3);
+    assertThat(allocateSteps(5, new Request(2, 0, 19), new Request(3, 0, 14)))
+        .containsExactly(2, 3);
   }
 
   @Test
