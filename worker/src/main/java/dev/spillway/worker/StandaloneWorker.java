@@ -1,6 +1,7 @@
 package dev.spillway.worker;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.TicketExchange;
@@ -42,6 +43,13 @@ public final class StandaloneWorker {
         new SharedWorker(credential.getWorkerId(), new NodeDialer(credential), nodes, null).run();
     // User code may have started threads that would keep the process alive.
     System.exit(0);
+  }
+
+  /** Exchanges {@code credential} with itself, so that the AOT cache has the classes for that. */
+  static void train(Credential credential) throws IOException {
+    TicketExchange exchange = new TicketExchange(credential);
+    WireReader request = new WireReader(exchange.createRequest());
+    var _ = exchange.readResponse(exchange.createResponse(request, credential));
   }
 
   private static Credential redeemTicket(String node, Credential ticket) throws IOException {

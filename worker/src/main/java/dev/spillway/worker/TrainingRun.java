@@ -55,6 +55,7 @@ public final class TrainingRun implements Connection {
       socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
       new SocketConnection(socket).close();
     }
+    StandaloneWorker.train(dialer.credential());
     Watchdog watchdog = new Watchdog(dialer, List.of(node), sharedProcess, /* isTraining= */ true);
     watchdog.start();
     runPlans(planFile, watchdog);

@@ -149,6 +149,7 @@ class LauncherTest {
             null,
             delayMillis,
             delayMillis,
+            30_000,
             FaultPlan.NONE,
             "a");
     launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory), platform);
@@ -169,7 +170,13 @@ class LauncherTest {
     assertThat(report)
         .isEqualTo(
             new LauncherReport(
-                report.launcherId(), coreCount, freeSlotCount, List.of(workerId), "a"));
+                report.launcherId(),
+                coreCount,
+                freeSlotCount,
+                List.of(workerId),
+                "a",
+                report.startTimeouts(),
+                report.needsOwnedWorkers()));
   }
 
   private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {

@@ -10,6 +10,7 @@ import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.protocol.StartTimeouts;
 import dev.spillway.worker.protocol.TaskTimes;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.io.ByteArrayOutputStream;
@@ -45,7 +46,9 @@ public final class ProtocolFuzzTest {
             join(
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
-            join(new LauncherReport(1, 2, 3, List.of(1L, 2L), "a").encode()));
+            join(
+                new LauncherReport(1, 2, 3, List.of(1L, 2L), "a", StartTimeouts.DEFAULT, true)
+                    .encode()));
     Path corpus = Files.createDirectories(Path.of("target/corpus/ProtocolFuzzTest"));
     Random random = new Random(1);
     for (int index = 0; index < seeds.size(); index++) {

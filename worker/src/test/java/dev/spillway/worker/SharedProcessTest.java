@@ -56,7 +56,7 @@ class SharedProcessTest {
   private void startLauncher(Path udfJar) throws IOException, InterruptedException {
     command = FakeNode.createCommand(List.of(udfJar), directory);
     LauncherConfig config =
-        new LauncherConfig(List.of(node.address), 20, 3, null, 0, 0, FaultPlan.NONE, "");
+        new LauncherConfig(List.of(node.address), 20, 3, null, 0, 0, 30_000, FaultPlan.NONE, "");
     launcher = new Launcher(config, command, null);
     launcher.start();
     link = node.awaitLauncher();

@@ -49,6 +49,17 @@ final class ExecutorPool {
     return count;
   }
 
+  /** Returns the ids of the workers that this router owns. */
+  List<Long> listWorkerIds() {
+    List<Long> workerIds = new ArrayList<>();
+    for (RemoteExecutor executor : executors) {
+      if (executor.role == ExecutorRole.OWNED) {
+        workerIds.add(executor.workerId);
+      }
+    }
+    return workerIds;
+  }
+
   /** Returns the number of executors in {@code role} that have a plan and answer in time. */
   int getReadyCount(ExecutorRole role, long nowNanos) {
     int count = 0;

@@ -17,11 +17,6 @@ import java.util.function.Predicate;
 
 /** The launchers, and the workers that they have been asked for and that have not connected. */
 final class Launches {
-  /** After this time a launch no longer counts as capacity, and another replaces it. */
-  private static final long LATE_NANOS = 1_200 * MILLISECOND;
-
-  private static final long CANCEL_NANOS = 8 * SECOND;
-
   /** For this long after a late or failed launch, other launchers are preferred. */
   private static final long PENALTY_NANOS = 3 * SECOND;
 
@@ -46,7 +41,17 @@ final class Launches {
     }
   }
 
-  private record Launch(Source source, long requestNanos, boolean isTicketRedeemed) {}
+  private record Launch(Source source, long requestNanos, boolean isTicketRedeemed) {
+    boolean isLate(long nowNanos) {
+      return nowNanos - requestNanos
+          >= source.launcher.getStartTimeouts().lateMillis() * MILLISECOND;
+    }
+
+    boolean hasTimedOut(long nowNanos) {
+      return nowNanos - requestNanos
+          >= source.launcher.getStartTimeouts().cancelMillis() * MILLISECOND;
+    }
+  }
 
   Launches(RouterMetrics metrics) {
     this.metrics = metrics;
@@ -76,7 +81,7 @@ final class Launches {
   int getTimelyCount(long nowNanos) {
     int count = 0;
     for (Launch launch : launchesByWorkerId.values()) {
-      count += nowNanos - launch.requestNanos() < LATE_NANOS ? 1 : 0;
+      count += launch.isLate(nowNanos) ? 0 : 1;
     }
     return count;
   }
@@ -166,10 +171,10 @@ final class Launches {
   void checkTimeouts(long nowNanos) {
     for (Map.Entry<Long, Launch> entry : List.copyOf(launchesByWorkerId.entrySet())) {
       Launch launch = entry.getValue();
-      if (nowNanos - launch.requestNanos() >= CANCEL_NANOS) {
+      if (launch.hasTimedOut(nowNanos)) {
         fail(entry.getKey(), nowNanos);
         launch.source().launcher.killWorker(entry.getKey());
-      } else if (nowNanos - launch.requestNanos() >= LATE_NANOS) {
+      } else if (launch.isLate(nowNanos)) {
         launch.source().penaltyEndNanos = nowNanos + PENALTY_NANOS;
       }
     }

@@ -9,6 +9,7 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -32,6 +33,9 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   private long lastReportNanos;
   private long lastHeartbeatNanos;
   private String zone = "";
+  private StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
+  private boolean needsOwnedWorkers;
+  private List<Long> sentWorkerIds = List.of();
   private long id;
   private int coreCount;
   private int freeSlotCount;
@@ -50,15 +54,25 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
     return isClosed;
   }
 
-  /** Sends {@code configuration} if it is new, or a heartbeat if one is due. */
+  /**
+   * Sends {@code configuration} or the ids of the own workers if they are new, or a heartbeat.
+   *
+   * @param ownedWorkerIds null while this node is not a member, and its workers move to others
+   */
   @SuppressWarnings("ReferenceEquality") // The router creates a new object for each change.
-  void maintain(LauncherRequest.Configure configuration) {
+  void maintain(LauncherRequest.Configure configuration, @Nullable List<Long> ownedWorkerIds) {
     long nowNanos = clock.getMonotonicNanos();
     if (nowNanos - lastReportNanos > CONNECTION_TIMEOUT_NANOS) {
       connection.close();
     } else if (configuration != sentConfiguration) {
       sentConfiguration = configuration;
       connection.send(configuration.encode());
+    } else if (needsOwnedWorkers && ownedWorkerIds != null) {
+      if (!ownedWorkerIds.equals(sentWorkerIds) || nowNanos - lastHeartbeatNanos >= SECOND) {
+        sentWorkerIds = ownedWorkerIds;
+        lastHeartbeatNanos = nowNanos;
+        connection.send(new LauncherRequest.OwnedWorkers(ownedWorkerIds).encode());
+      }
     } else if (nowNanos - lastHeartbeatNanos >= SECOND) {
       lastHeartbeatNanos = nowNanos;
       connection.send(new LauncherRequest.Heartbeat().encode());
@@ -68,6 +82,11 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
   @Override
   public String getZone() {
     return zone;
+  }
+
+  @Override
+  public StartTimeouts getStartTimeouts() {
+    return startTimeouts;
   }
 
   @Override
@@ -103,6 +122,8 @@ final class RemoteLauncher implements WorkerLauncher, ConnectionListener {
       LauncherReport report = LauncherReport.decode(message);
       lastReportNanos = clock.getMonotonicNanos();
       zone = report.zone();
+      startTimeouts = report.startTimeouts();
+      needsOwnedWorkers = report.needsOwnedWorkers();
       id = report.launcherId();
       coreCount = report.coreCount();
       freeSlotCount = report.freeSlotCount();

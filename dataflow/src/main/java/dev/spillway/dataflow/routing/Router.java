@@ -229,13 +229,14 @@ public final class Router implements JobRunner {
                   .toList(),
               PlanRegistry.getTablePlans(catalog));
     }
+    List<Long> ownedWorkerIds = cluster.getIncarnation() == 0 ? null : pool.listWorkerIds();
     for (var iterator = remoteLaunchers.iterator(); iterator.hasNext(); ) {
       RemoteLauncher launcher = iterator.next();
       if (launcher.isClosed()) {
         iterator.remove();
         launches.removeLauncher(launcher);
       } else {
-        launcher.maintain(launcherConfiguration);
+        launcher.maintain(launcherConfiguration, ownedWorkerIds);
       }
     }
   }

@@ -5,6 +5,7 @@ package dev.spillway.dataflow.routing;
  *
  * @param residentCount resident executors that the node runs
  * @param localCores the cores that those executors can use without delaying the node
+ * @param minWorkers the workers that the whole cluster keeps at any load
  * @param maxWorkers the most workers in the whole cluster; 0 turns reshaping off
  * @param forcedWorkers if above 0, the cluster's number of workers during any burst. It wastes
  *     workers and exists to measure fan-in and stragglers; see journal/hedging.md
@@ -14,6 +15,7 @@ package dev.spillway.dataflow.routing;
 public record RouterConfig(
     int residentCount,
     double localCores,
+    int minWorkers,
     int maxWorkers,
     int forcedWorkers,
     boolean isHedgingEnabled,
@@ -41,26 +43,43 @@ public record RouterConfig(
     int residentCount = Math.clamp(Math.round(nodeCores / 2), 1, MAX_RESIDENT_COUNT);
     double localCores = Math.min(nodeCores / 2, 0.8 * residentCount);
     return new RouterConfig(
-        residentCount, localCores, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
+        residentCount, localCores, 0, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
+  }
+
+  public RouterConfig withMinWorkers(int count) {
+    return new RouterConfig(
+        residentCount,
+        localCores,
+        count,
+        maxWorkers,
+        forcedWorkers,
+        isHedgingEnabled,
+        warmUpMillis);
   }
 
   public RouterConfig withMaxWorkers(int count) {
     return new RouterConfig(
-        residentCount, localCores, count, forcedWorkers, isHedgingEnabled, warmUpMillis);
+        residentCount,
+        localCores,
+        minWorkers,
+        count,
+        forcedWorkers,
+        isHedgingEnabled,
+        warmUpMillis);
   }
 
   public RouterConfig withForcedWorkers(int count) {
     return new RouterConfig(
-        residentCount, localCores, maxWorkers, count, isHedgingEnabled, warmUpMillis);
+        residentCount, localCores, minWorkers, maxWorkers, count, isHedgingEnabled, warmUpMillis);
   }
 
   public RouterConfig withHedging(boolean isEnabled) {
     return new RouterConfig(
-        residentCount, localCores, maxWorkers, forcedWorkers, isEnabled, warmUpMillis);
+        residentCount, localCores, minWorkers, maxWorkers, forcedWorkers, isEnabled, warmUpMillis);
   }
 
   public RouterConfig withWarmUpMillis(int millis) {
     return new RouterConfig(
-        residentCount, localCores, maxWorkers, forcedWorkers, isHedgingEnabled, millis);
+        residentCount, localCores, minWorkers, maxWorkers, forcedWorkers, isHedgingEnabled, millis);
   }
 }

@@ -22,6 +22,7 @@ final class WorkerFleet {
   private final TargetHold hold;
   private long lastSlowRetirementNanos;
   private boolean isExhausted;
+  private boolean isDemandAboveLocalCores;
 
   WorkerFleet(
       RouterConfig config,
@@ -39,8 +40,13 @@ final class WorkerFleet {
     lastSlowRetirementNanos = nowNanos;
   }
 
+  /** Returns whether workers run for a burst, and not only for {@code config.minWorkers()}. */
   boolean isReshaped() {
-    return pool.getWorkerCount() + launches.getPendingCount() > 0;
+    return getSize() > (isDemandAboveLocalCores ? 0 : getShare(config.minWorkers()));
+  }
+
+  private int getSize() {
+    return pool.getWorkerCount() + launches.getPendingCount();
   }
 
   /** Registers a worker that has just joined the pool. */
@@ -71,13 +77,15 @@ final class WorkerFleet {
 
   /** Launches workers, or marks some as retiring. */
   void resize(Scaler.Target demand, long nowNanos) {
-    int scalerTarget = Math.max(getShare(demand.clusterCount()), demand.ownCount());
+    int neededCount = Math.max(getShare(demand.clusterCount()), demand.ownCount());
+    isDemandAboveLocalCores = neededCount > 0;
+    int scalerTarget = Math.max(neededCount, getShare(config.minWorkers()));
     metrics.targetWorkers.set(scalerTarget);
-    if (scalerTarget == 0 && !isReshaped()) {
+    if (scalerTarget == 0 && getSize() == 0) {
       return;
     }
     int limit = getShare(config.maxWorkers());
-    boolean isForced = scalerTarget > 0 && config.forcedWorkers() > 0;
+    boolean isForced = neededCount > 0 && config.forcedWorkers() > 0;
     int target = Math.min(limit, isForced ? getShare(config.forcedWorkers()) : scalerTarget);
     hold.recordTarget(target, nowNanos);
     launches.checkTimeouts(nowNanos);
@@ -101,7 +109,7 @@ final class WorkerFleet {
             missingCount - unreplacedCount,
             launchLimit - pool.getWorkerCount() - launches.getPendingCount());
     if (launchCount > 0) {
-      if (!isReshaped()) {
+      if (getSize() == 0) {
         launches.resetRotation();
       }
       launches.launchWorkers(

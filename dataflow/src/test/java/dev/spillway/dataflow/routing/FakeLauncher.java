@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +19,7 @@ final class FakeLauncher implements WorkerLauncher {
   int slotCount = 1_000;
   long extraDelayMillis;
   String zone = "";
+  StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
 
   private final RouterFixture fixture;
   private final Set<Long> workerIds = new HashSet<>();
@@ -33,6 +35,11 @@ final class FakeLauncher implements WorkerLauncher {
   @Override
   public String getZone() {
     return zone;
+  }
+
+  @Override
+  public StartTimeouts getStartTimeouts() {
+    return startTimeouts;
   }
 
   @Override

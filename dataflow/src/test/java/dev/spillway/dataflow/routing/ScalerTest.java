@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.Member;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -227,6 +228,33 @@ class ScalerTest {
     assertThat(node.getWorkers()).hasSize(400 / FakeCluster.NODE_COUNT);
     node.runLoad(NORMAL_RATE, 8_000);
     assertThat(node.getWorkers()).isEmpty();
+  }
+
+  @Test
+  void keepsTheMinimumOfWorkersWarmInTheSteadyPlan() {
+    RouterFixture node = new RouterFixture(CONFIG.withMinWorkers(3 * FakeCluster.NODE_COUNT), 1);
+    node.runLoad(NORMAL_RATE, 2_000);
+    assertThat(node.getWorkers()).hasSize(3);
+    assertThat(node.workerCpuNanos).isPositive();
+    assertThat(node.router.getStatus().isReshaped()).isFalse();
+    node.enterBurst();
+    assertThat(node.getWorkers()).hasSizeGreaterThan(3);
+    assertThat(node.router.getStatus().isReshaped()).isTrue();
+    node.runLoad(NORMAL_RATE, 8_000);
+    assertThat(node.getWorkers()).hasSize(3);
+    assertThat(node.router.getStatus().isReshaped()).isFalse();
+  }
+
+  @Test
+  void waitsForASlowPlatformWithoutDuplicateLaunches() {
+    fixture.launcher.extraDelayMillis = 9_000;
+    fixture.launcher.startTimeouts = new StartTimeouts(15_000, 30_000);
+    fixture.runLoad(NORMAL_RATE, 5_000);
+    fixture.runLoad(PEAK_RATE, 2_000);
+    int launchCount = launchMillis.size();
+    fixture.runLoad(PEAK_RATE, 9_500);
+    assertThat(launchMillis).hasSize(launchCount);
+    assertThat(fixture.getWorkers()).hasSize(launchCount);
   }
 
   @Test

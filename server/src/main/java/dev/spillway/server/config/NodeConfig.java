@@ -153,7 +153,19 @@ public record NodeConfig(
             .find(Settings.ROUTER_FORCED_WORKERS)
             .map(router::withForcedWorkers)
             .orElse(router);
-    return router.withHedging(configuration.get(Settings.ROUTER_HEDGING, true));
+    int minWorkers = configuration.get(Settings.ROUTER_MIN_WORKERS, 0);
+    if (minWorkers > router.maxWorkers()) {
+      configuration.addProblem(
+          "%s is %d, above %s, which is %d"
+              .formatted(
+                  Settings.ROUTER_MIN_WORKERS.key(),
+                  minWorkers,
+                  Settings.ROUTER_MAX_WORKERS.key(),
+                  router.maxWorkers()));
+    }
+    return router
+        .withMinWorkers(minWorkers)
+        .withHedging(configuration.get(Settings.ROUTER_HEDGING, true));
   }
 
   private static DataflowConfig readDataflow(Configuration configuration) {

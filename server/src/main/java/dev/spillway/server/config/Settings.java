@@ -91,6 +91,7 @@ public final class Settings {
       define("limits.max-udf-pools", createLongParser(1, 1_000));
 
   public static final Setting<Integer> ROUTER_MAX_WORKERS = defineWorkerCount("router.max-workers");
+  public static final Setting<Integer> ROUTER_MIN_WORKERS = defineWorkerCount("router.min-workers");
   public static final Setting<Integer> ROUTER_FORCED_WORKERS =
       defineWorkerCount("router.forced-workers");
   public static final Setting<Boolean> ROUTER_HEDGING = defineSwitch("router.hedging");
@@ -105,6 +106,8 @@ public final class Settings {
       define("launcher.worker-cpus", ValueParsers::parseCpuList);
   public static final Setting<String> LAUNCHER_COMMAND = define("launcher.command", text -> text);
   public static final Setting<String> LAUNCHER_PLATFORM = define("launcher.platform", text -> text);
+  public static final Setting<Long> START_TIMEOUT_MILLIS =
+      define("launcher.start-timeout-ms", createLongParser(1_000, 600_000));
   public static final Setting<Long> MIN_START_DELAY_MILLIS =
       define("launcher.min-start-delay-ms", createLongParser(0, 600_000));
   public static final Setting<Long> MAX_START_DELAY_MILLIS =

@@ -55,6 +55,10 @@ public record WorkerHostConfig(
             configuration.find(LAUNCHER_CPUS).orElse(null),
             minDelayMillis,
             maxDelayMillis,
+            configuration
+                .find(Settings.START_TIMEOUT_MILLIS)
+                .map(Long::intValue)
+                .orElse(LauncherConfig.DEFAULT_START_TIMEOUT_MILLIS),
             new FaultPlan(
                 configuration.get(LATE_START_SHARE, 0.0),
                 configuration.get(KILL_SHARE, 0.0),

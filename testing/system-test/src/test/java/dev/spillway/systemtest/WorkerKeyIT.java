@@ -12,6 +12,7 @@ import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.TicketExchange;
 import dev.spillway.worker.protocol.ExecutorRole;
+import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,6 +23,8 @@ import java.nio.file.Path;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkerKeyIT {
   @Test
@@ -47,8 +50,10 @@ class WorkerKeyIT {
   }
 
   /** The test takes the role of the worker that the command starts. */
-  @Test
-  void keyIsRefusedAfterItsWorkerHasEnded(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keyIsRefusedAfterItsWorkerHasEnded(boolean isDetached, @TempDir Path directory)
+      throws Exception {
     Path launchFile = directory.resolve("launch");
     Path script =
         Files.writeString(
@@ -56,9 +61,9 @@ class WorkerKeyIT {
             """
             echo "$SPILLWAY_WORKER_NODES $SPILLWAY_WORKER_TICKET $$" >'%1$s.new'
             mv '%1$s.new' '%1$s'
-            exec sleep 600
+            %2$s
             """
-                .formatted(launchFile));
+                .formatted(launchFile, isDetached ? "exit 0" : "exec sleep 600"));
     try (LocalCluster cluster =
             LocalCluster.builder(directory)
                 .withNodes(1)
@@ -68,19 +73,35 @@ class WorkerKeyIT {
                 .withSetting("launcher.command", "sh " + script)
                 .start();
         LoadRun _ = WorkerPlatformIT.startBurst(cluster)) {
-      // A launch is cancelled after 8 s, and another replaces it.
+      // A launch is cancelled after 30 s, and another replaces it.
       Launch launch =
           await("an admitted worker")
               .atMost(TestCluster.TIMEOUT)
               .ignoreExceptionsInstanceOf(IOException.class)
               .until(() -> redeemTicket(launchFile), Launch::wasAdmitted);
 
-      ProcessHandle.of(launch.processId()).ifPresent(ProcessHandle::destroyForcibly);
+      if (isDetached) {
+        serveUntilHeartbeat(launch);
+      } else {
+        ProcessHandle.of(launch.processId()).ifPresent(ProcessHandle::destroyForcibly);
+      }
 
       await("the next launch")
           .atMost(TestCluster.TIMEOUT)
           .until(() -> !Files.readString(launchFile).strip().endsWith(" " + launch.processId()));
       assertThat(isAdmitted(launch.node(), launch.key(), ExecutorRole.BORROWED)).isFalse();
+    }
+  }
+
+  /** Connects to the owner for a second. A detached worker ends with that connection. */
+  private static void serveUntilHeartbeat(Launch launch) throws IOException {
+    try (var connection = BlockingConnection.connect(launch.node(), launch.key(), null)) {
+      connection.send(
+          new WorkerMessage.Hello(launch.key().getWorkerId(), ExecutorRole.OWNED).encode());
+      RouterMessage message;
+      do {
+        message = RouterMessage.decode(connection.receive());
+      } while (!(message instanceof RouterMessage.Heartbeat));
     }
   }
 

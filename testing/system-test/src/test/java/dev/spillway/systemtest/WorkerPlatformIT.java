@@ -4,6 +4,7 @@ import static dev.spillway.systemtest.CommandProcess.INSTALLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.util.List;
 import dev.spillway.cli.cluster.Provisioner;
 import dev.spillway.testkit.LoadRun;
 import dev.spillway.testkit.RunOptions;
@@ -41,6 +42,7 @@ class WorkerPlatformIT {
             directory.resolve("start-worker"),
             """
             export SPILLWAY_LIB='%1$s' SPILLWAY_JAVA_OPTS="-Duser.home=%3$s/$SPILLWAY_WORKER_ID"
+            unset SPILLWAY_WORKER_OPTIONS_FILE
             '%2$s/bin/spillway' worker 2>>'%3$s/workers.log' &
             '%2$s/bin/spillway' worker 2>>'%3$s/workers.log'
             wait
@@ -60,6 +62,87 @@ class WorkerPlatformIT {
       await("the exit of all workers")
           .atMost(TestCluster.TIMEOUT)
           .until(() -> cluster.getWorkers().isEmpty());
+    }
+  }
+
+  /** The command returns at once, and its worker starts 3 s later, as on a container platform. */
+  @Test
+  void detachedWorkersStartSlowlyFromTheAotCacheAndOneStaysWarm() throws Exception {
+    Path launchLog = directory.resolve("launches");
+    Path script =
+        Files.writeString(
+            directory.resolve("start-worker"),
+            """
+            export SPILLWAY_LIB='%1$s'
+            (sleep 3; exec '%2$s/bin/spillway' worker) &
+            echo $! >>'%3$s'
+            """
+                .formatted(INSTALLATION.libraryDirectory(), INSTALLATION.home(), launchLog));
+    try (LocalCluster cluster =
+        defineCluster()
+            .withSetting("router.max-workers", 20)
+            .withSetting("router.min-workers", 1)
+            .withSetting("launcher.command", "sh " + script)
+            .start()) {
+      awaitPlan(cluster, "steady", 1);
+      assertThat(listStartedWorkers(launchLog)).hasSize(1);
+      await("the launcher's cache")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> hasOptionsFile(cluster.getDirectory()));
+
+      try (LoadRun run = startBurst(cluster)) {
+        await("tasks on the warm worker")
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> readWorkerCpuSeconds(cluster) > 0.3);
+        listStartedWorkers(launchLog).getFirst().destroyForcibly();
+        double cpuSeconds = readWorkerCpuSeconds(cluster);
+        await("tasks on its replacement")
+            .atMost(TestCluster.TIMEOUT)
+            .until(() -> readWorkerCpuSeconds(cluster) > cpuSeconds + 0.5);
+        assertThat(listStartedWorkers(launchLog))
+            .anyMatch(worker -> isMappingAotCache(worker.pid()));
+        run.stopSending();
+        LoadReport report = run.awaitReport();
+        assertThat(report.check().exact()).as(report::toString).isTrue();
+      }
+      awaitPlan(cluster, "steady", 1);
+      await("the exit of the other workers")
+          .atMost(TestCluster.TIMEOUT)
+          .until(() -> listStartedWorkers(launchLog).size() == 1);
+    } finally {
+      listStartedWorkers(launchLog).forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private static void awaitPlan(LocalCluster cluster, String plan, int workerCount) {
+    await("the " + plan + " plan with " + workerCount + " workers")
+        .atMost(TestCluster.TIMEOUT)
+        .until(
+            () -> cluster.getJson(0, "/v1/status"),
+            status ->
+                status.path("plan").asText().equals(plan)
+                    && status.path("worker_count").asInt() == workerCount);
+  }
+
+  /** An ended orphan can remain as a zombie, which has no command. */
+  private static List<ProcessHandle> listStartedWorkers(Path launchLog) throws IOException {
+    return Files.readAllLines(launchLog).stream()
+        .flatMap(line -> ProcessHandle.of(Long.parseLong(line)).stream())
+        .filter(process -> process.info().command().isPresent())
+        .toList();
+  }
+
+  private static boolean hasOptionsFile(Path clusterDirectory) throws IOException {
+    try (Stream<Path> files = Files.list(clusterDirectory.resolve("cache"))) {
+      return files.anyMatch(file -> file.toString().endsWith(".options"));
+    }
+  }
+
+  private static boolean isMappingAotCache(long processId) {
+    try {
+      return Files.readString(Path.of("/proc/" + processId + "/maps")).contains(".aot");
+    } catch (IOException e) {
+      return false;
     }
   }
 
@@ -92,7 +175,8 @@ class WorkerPlatformIT {
               () -> {
                 assertThat(launcher.readLines())
                     .contains(
-                        "[SPILLWAY_WORKER_ID, SPILLWAY_WORKER_NODES, SPILLWAY_WORKER_TICKET]");
+                        "[SPILLWAY_WORKER_ID, SPILLWAY_WORKER_NODES, SPILLWAY_WORKER_OPTIONS_FILE,"
+                            + " SPILLWAY_WORKER_TICKET]");
                 assertThat(autoscaler.readLines()).containsExactly("node 1");
               });
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** Runs the shell text {@code command} once per worker. It must last as long as the worker. */
+/** Runs the shell text {@code command} once per worker, which may outlast an exit code of 0. */
 public record CommandPlatform(String command) implements WorkerPlatform {
   private static final long TERMINATION_TIMEOUT_SECONDS = 3;
 
@@ -17,7 +17,9 @@ public record CommandPlatform(String command) implements WorkerPlatform {
     Process process =
         WorkerCommand.createChildProcess(List.of("sh", "-c", command), environment).start();
     process.getOutputStream().close();
-    return new WorkerHandle(process.onExit(), () -> terminateTree(process));
+    return new WorkerHandle(
+        process.onExit().thenApply(ended -> ended.exitValue() == 0 ? WorkerHandle.DETACHED : ended),
+        () -> terminateTree(process));
   }
 
   /** Sends SIGTERM before SIGKILL, so that a platform's client can stop its container. */

@@ -32,7 +32,6 @@ public final class Launcher implements AutoCloseable {
   private final LauncherConfig config;
   private final WorkerCommand command;
   private final WorkerProcesses workers;
-  private final boolean hasLocalWorkers;
   private final Map<Address, NodeLink> linksByNode = new HashMap<>();
   private final CountDownLatch closed = new CountDownLatch(1);
 
@@ -52,7 +51,6 @@ public final class Launcher implements AutoCloseable {
     this.config = config;
     this.command = command;
     workers = new WorkerProcesses(config, command, platform);
-    hasLocalWorkers = platform == null && config.maxWorkers() > 0;
   }
 
   /** Starts to dial the nodes, and returns. */
@@ -80,18 +78,19 @@ public final class Launcher implements AutoCloseable {
   private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
     updateLiveNodes();
     updateLinks();
-    if (hasLocalWorkers && configuration.plans().stream().anyMatch(Projection::occursIn)) {
+    if (configuration.plans().isEmpty() || config.maxWorkers() == 0) {
+      return;
+    }
+    if (!workers.hasPlatform() && configuration.plans().stream().anyMatch(Projection::occursIn)) {
       RemoteFeed feed =
           new RemoteFeed(
               this::listConnectedNodes,
               address -> command.connectAsLauncher(Address.parse(address)));
       command.getMirrorKeeper().start(feed, LOG::warn);
     }
-    if (!configuration.plans().isEmpty() && hasLocalWorkers) {
-      // A training run may be in progress, and the next worker must not wait for it.
-      command.setPlans(configuration.plans());
-      trainer.execute(() -> buildAotCache(configuration.plans(), node));
-    }
+    // A training run may be in progress, and the next worker must not wait for it.
+    command.setPlans(configuration.plans());
+    trainer.execute(() -> buildAotCache(configuration.plans(), node));
   }
 
   private synchronized List<String> listConnectedNodes() {
@@ -132,7 +131,9 @@ public final class Launcher implements AutoCloseable {
 
   private void buildAotCache(List<TablePlan> plans, Address node) {
     try {
-      if (command.prepareWorkers(plans, node, config.workerCpus())) {
+      if (workers.hasPlatform()
+          ? command.prepareStandaloneWorkers(plans, node)
+          : command.prepareWorkers(plans, node, config.workerCpus())) {
         LOG.info("Built the workers' AOT cache for {} tables", plans.size());
       }
     } catch (IOException e) {

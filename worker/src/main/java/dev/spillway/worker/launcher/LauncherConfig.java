@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCpus a CPU list in the syntax of taskset, or null for no pinning
  * @param minStartDelayMillis the lower end of the delay that stands in for a function platform
  * @param maxStartDelayMillis its upper end
+ * @param startTimeoutMillis the time after which a start on a platform is cancelled
  * @param zone the zone whose routers prefer this host, or an empty string
  */
 public record LauncherConfig(
@@ -22,8 +23,11 @@ public record LauncherConfig(
     @Nullable String workerCpus,
     long minStartDelayMillis,
     long maxStartDelayMillis,
+    int startTimeoutMillis,
     FaultPlan faults,
     String zone) {
+  public static final int DEFAULT_START_TIMEOUT_MILLIS = 30_000;
+
   /** More workers than this per core only add start-up work. */
   private static final int WORKERS_PER_CORE = 3;
 

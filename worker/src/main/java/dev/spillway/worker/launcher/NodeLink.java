@@ -114,6 +114,8 @@ final class NodeLink {
       case LauncherRequest.Launch(List<Long> workerIds) ->
           workerIds.forEach(id -> workers.launch(id, node, endedWorkerIds::offer));
       case LauncherRequest.Kill(long workerId) -> workers.kill(workerId, node);
+      case LauncherRequest.OwnedWorkers(List<Long> workerIds) ->
+          workers.recordOwnedWorkers(node, Set.copyOf(workerIds));
       case LauncherRequest.Heartbeat _ -> {}
     }
   }
@@ -141,7 +143,9 @@ final class NodeLink {
                     workers.getCoreCount(),
                     workers.getFreeSlotCount(),
                     workerIds,
-                    workers.getZone())
+                    workers.getZone(),
+                    workers.getStartTimeouts(),
+                    workers.hasPlatform())
                 .encode());
         workerIds.clear();
         Long workerId = endedWorkerIds.poll(REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -2,10 +2,12 @@ package dev.spillway.worker.launcher;
 
 import dev.spillway.transport.Address;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +33,7 @@ final class WorkerProcesses {
   private final WorkerCommand command;
   private final @Nullable WorkerPlatform platform;
   private final ChildWorkers children;
+  private final PlatformWorkers platformWorkers;
   private final FaultInjector faults;
   private final int coreCount;
   private final ScheduledExecutorService scheduler =
@@ -38,6 +41,7 @@ final class WorkerProcesses {
           SPAWN_THREAD_COUNT, Thread.ofPlatform().daemon().name("spawn-", 0).factory());
   private final Map<Long, Slot> slotsByWorkerId = new HashMap<>();
 
+  private final Set<Address> knownNodes = new HashSet<>();
   private List<Address> liveNodes = List.of();
 
   private static final class Slot {
@@ -65,15 +69,32 @@ final class WorkerProcesses {
             ? config.maxWorkers()
             : Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
     children = new ChildWorkers(config, command);
+    platformWorkers = new PlatformWorkers(config.startTimeoutMillis(), System::nanoTime);
     faults = new FaultInjector(config.faults());
   }
 
   void start() {
+    scheduler.scheduleAtFixedRate(platformWorkers::checkDeadlines, 1, 1, TimeUnit.SECONDS);
     scheduler.scheduleAtFixedRate(
         () -> faults.injectFaults(children.listProcesses()),
         FaultInjector.INTERVAL_MILLIS,
         FaultInjector.INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  boolean hasPlatform() {
+    return platform != null;
+  }
+
+  StartTimeouts getStartTimeouts() {
+    return (hasPlatform() ? platformWorkers.getStartTimeouts() : StartTimeouts.DEFAULT)
+        .addStartDelay(config.maxStartDelayMillis());
+  }
+
+  synchronized void recordOwnedWorkers(Address node, Set<Long> workerIds) {
+    // A launcher may dial a node by another name than the one in the membership.
+    boolean isFenced = knownNodes.contains(node) && !liveNodes.contains(node);
+    platformWorkers.recordOwnedWorkers(node, !isFenced, workerIds);
   }
 
   int getCoreCount() {
@@ -121,6 +142,7 @@ final class WorkerProcesses {
       attachWorker(workerId, assignment.getHandle());
       start = () -> assignment.start(listDialOrder(workerId));
     } else {
+      platformWorkers.addWorker(workerId, delayMillis);
       start = () -> startOnPlatform(platform, workerId);
     }
     scheduler.schedule(start, delayMillis, TimeUnit.MILLISECONDS);
@@ -130,6 +152,7 @@ final class WorkerProcesses {
   synchronized void setLiveNodes(List<Address> nodes) {
     boolean hasChanged = !nodes.equals(liveNodes);
     liveNodes = nodes;
+    knownNodes.addAll(nodes);
     if (hasChanged && !scheduler.isShutdown()) {
       for (Slot slot : slotsByWorkerId.values()) {
         slot.isMoved |= !nodes.contains(slot.requester);
@@ -153,6 +176,7 @@ final class WorkerProcesses {
       if (slot.handle != null) {
         slot.handle.terminator().run();
       }
+      platformWorkers.removeWorker(workerId);
       slot.endListener.accept(workerId);
       notifyAll();
     }
@@ -182,8 +206,9 @@ final class WorkerProcesses {
       return;
     }
     try {
-      attachWorker(
-          workerId, target.startWorker(command.createStandaloneEnvironment(workerId, nodes)));
+      WorkerHandle handle =
+          target.startWorker(command.createStandaloneEnvironment(workerId, nodes));
+      attachWorker(workerId, platformWorkers.followWorker(workerId, handle));
     } catch (IOException | RuntimeException e) {
       LOG.error("Cannot start worker {}: {}", workerId, e.toString());
       end(workerId);

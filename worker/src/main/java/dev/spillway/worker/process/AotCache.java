@@ -36,6 +36,11 @@ final class AotCache {
     isSupported = classPath.stream().allMatch(Files::isRegularFile);
   }
 
+  /** Returns a name that differs between runtimes. */
+  String getFilePrefix() {
+    return filePrefix;
+  }
+
   /** Returns a cache for this runtime. One trained on other plans is still faster than none. */
   Optional<Path> findFile() throws IOException {
     if (!Files.isDirectory(directory)) {

@@ -83,6 +83,7 @@ public final class WorkerCommand {
   private volatile boolean hasUdfCalls;
   private final JavaRuntime runtime;
   private final ProcessSharing sharing;
+  private final JavaOptionsFile standaloneOptions;
 
   /** A command up to its class path, and the AOT cache, which is valid for that class path only. */
   private record JavaRuntime(List<String> command, AotCache aotCache) {}
@@ -107,6 +108,8 @@ public final class WorkerCommand {
       javaOptions.addAll(List.of(extraOptions.split("\\s+", -1)));
     }
     runtime = createRuntime();
+    standaloneOptions =
+        new JavaOptionsFile(directory.resolve(runtime.aotCache.getFilePrefix() + ".options"));
     sharing = new ProcessSharing(javaOptions);
     udfOnlyC2Options =
         List.of(
@@ -138,12 +141,7 @@ public final class WorkerCommand {
    */
   public WorkerProcess startWorkerProcess(
       int capacity, @Nullable String cpus, Consumer<List<Long>> reportListener) throws IOException {
-    // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
-    // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
-    List<String> options = new ArrayList<>(SHORT_LIFE_OPTIONS);
-    if (hasUdfCalls) {
-      options.addAll(udfOnlyC2Options);
-    }
+    List<String> options = listWorkerOptions();
     if (capacity > 1) {
       options.add(sharing.getHeapOption(capacity));
       options.addAll(SHARED_PROCESS_OPTIONS);
@@ -156,6 +154,16 @@ public final class WorkerCommand {
             workerId -> createCredential(new WorkerIdentity(workerId, false)));
     process.start(reportListener);
     return process;
+  }
+
+  private List<String> listWorkerOptions() {
+    List<String> options = new ArrayList<>(SHORT_LIFE_OPTIONS);
+    // C2 spends over a CPU-second on the engine, at the onset of a burst, to save about 1 us per
+    // record. That pays only if the engine is most of the cost. See journal/worker-start-up.md.
+    if (hasUdfCalls) {
+      options.addAll(udfOnlyC2Options);
+    }
+    return options;
   }
 
   /** Starts a resident executor at a lower priority than this process, with which it exits. */
@@ -192,6 +200,34 @@ public final class WorkerCommand {
   public boolean prepareWorkers(List<TablePlan> plans, Address node, @Nullable String cpus)
       throws IOException, InterruptedException {
     int jarVersion = setPlans(plans);
+    downloadJars(plans, node);
+    boolean isBuilt = buildAotCache(plans, node, cpus);
+    runtime.aotCache.findConflict(plans).ifPresent(reason -> sharing.disable(jarVersion, reason));
+    return isBuilt;
+  }
+
+  /**
+   * As {@link #prepareWorkers}, for workers on a platform that can read this cache directory. The
+   * training calls no UDF, because the platform may be there to keep user code off this host.
+   */
+  public boolean prepareStandaloneWorkers(List<TablePlan> plans, Address node)
+      throws IOException, InterruptedException {
+    setPlans(plans);
+    downloadJars(plans, node);
+    boolean isBuilt =
+        buildAotCache(plans.stream().map(WorkerCommand::removeUdfViews).toList(), node, null);
+    List<String> options = new ArrayList<>(runtime.command.subList(1, runtime.command.size()));
+    options.addAll(listWorkerOptions());
+    runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
+    standaloneOptions.write(options);
+    return isBuilt;
+  }
+
+  private static TablePlan removeUdfViews(TablePlan plan) {
+    return plan.withViews(plan.views().stream().filter(view -> !view.callsUdf()).toList());
+  }
+
+  private void downloadJars(List<TablePlan> plans, Address node) throws IOException {
     List<String> jarHashes =
         plans.stream()
             .flatMap(plan -> plan.views().stream())
@@ -201,22 +237,21 @@ public final class WorkerCommand {
             .toList();
     new JarDownloader(jarCache, List.of(node.toString()), _ -> connectAsLauncher(node))
         .downloadJars(jarHashes);
-    boolean isBuilt =
-        runtime.aotCache.build(
-            plans,
-            (planFile, outputFile) ->
-                createProcess(
-                    Map.of(
-                        WorkerMain.TRAINING_CREDENTIAL_VARIABLE,
-                        createCredential(TRAINING_IDENTITY)),
-                    getPinning(cpus),
-                    Stream.concat(
-                            SHORT_LIFE_OPTIONS.stream(),
-                            Stream.of("-XX:AOTCacheOutput=" + outputFile))
-                        .toList(),
-                    List.of("training", planFile.toString(), node.toString())));
-    runtime.aotCache.findConflict(plans).ifPresent(reason -> sharing.disable(jarVersion, reason));
-    return isBuilt;
+  }
+
+  private boolean buildAotCache(List<TablePlan> plans, Address node, @Nullable String cpus)
+      throws IOException, InterruptedException {
+    return runtime.aotCache.build(
+        plans,
+        (planFile, outputFile) ->
+            createProcess(
+                Map.of(
+                    WorkerMain.TRAINING_CREDENTIAL_VARIABLE, createCredential(TRAINING_IDENTITY)),
+                getPinning(cpus),
+                Stream.concat(
+                        SHORT_LIFE_OPTIONS.stream(), Stream.of("-XX:AOTCacheOutput=" + outputFile))
+                    .toList(),
+                List.of("training", planFile.toString(), node.toString())));
   }
 
   /** Connects to {@code node} as the launcher of these workers. */
@@ -270,8 +305,11 @@ public final class WorkerCommand {
   }
 
   /** Returns the variables that {@code spillway worker} needs, with a new ticket. */
-  public Map<String, String> createStandaloneEnvironment(long workerId, List<Address> nodes) {
+  public Map<String, String> createStandaloneEnvironment(long workerId, List<Address> nodes)
+      throws IOException {
+    files.repairFiles();
     Map<String, String> variables = createTlsEnvironment();
+    variables.put(JavaOptionsFile.VARIABLE, standaloneOptions.path().toString());
     variables.put(StandaloneWorker.ID_VARIABLE, Long.toString(workerId));
     variables.put(
         StandaloneWorker.NODES_VARIABLE,

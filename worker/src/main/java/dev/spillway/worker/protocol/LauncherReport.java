@@ -13,9 +13,16 @@ import java.util.List;
  * @param freeSlotCount how many more workers the launcher would start now
  * @param endedWorkerIds the router's workers that were refused or have exited since the last report
  * @param zone the host's {@code node.zone}, or an empty string
+ * @param needsOwnedWorkers whether the router must send {@link LauncherRequest.OwnedWorkers}
  */
 public record LauncherReport(
-    long launcherId, int coreCount, int freeSlotCount, List<Long> endedWorkerIds, String zone) {
+    long launcherId,
+    int coreCount,
+    int freeSlotCount,
+    List<Long> endedWorkerIds,
+    String zone,
+    StartTimeouts startTimeouts,
+    boolean needsOwnedWorkers) {
   /** The version of the launcher protocol in both directions. */
   private static final int VERSION = 5;
 
@@ -27,7 +34,9 @@ public record LauncherReport(
         reader.readVarInt(),
         reader.readVarInt(),
         reader.readList(WireReader::readLong),
-        reader.readString());
+        reader.readString(),
+        new StartTimeouts(reader.readVarInt(), reader.readVarInt()),
+        reader.readBoolean());
   }
 
   public ByteBuffer encode() {
@@ -40,6 +49,9 @@ public record LauncherReport(
     return writer
         .writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId))
         .writeString(zone)
+        .writeVarInt(startTimeouts.lateMillis())
+        .writeVarInt(startTimeouts.cancelMillis())
+        .writeBoolean(needsOwnedWorkers)
         .toBuffer();
   }
 }

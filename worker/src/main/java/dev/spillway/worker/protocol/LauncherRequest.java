@@ -24,8 +24,14 @@ public sealed interface LauncherRequest {
       case Launch.TAG -> new Launch(reader.readList(WireReader::readLong));
       case Kill.TAG -> new Kill(reader.readLong());
       case Heartbeat.TAG -> new Heartbeat();
+      case OwnedWorkers.TAG -> new OwnedWorkers(reader.readList(WireReader::readLong));
       default -> throw new FormatException("unknown launcher request tag " + tag);
     };
+  }
+
+  private static ByteBuffer encodeWorkerIds(int tag, List<Long> workerIds) {
+    WireWriter writer = new WireWriter().writeByte(tag);
+    return writer.writeList(workerIds, (workerId, out) -> out.writeLong(workerId)).toBuffer();
   }
 
   /**
@@ -55,8 +61,7 @@ public sealed interface LauncherRequest {
 
     @Override
     public ByteBuffer encode() {
-      WireWriter writer = new WireWriter().writeByte(TAG);
-      return writer.writeList(workerIds, (workerId, out) -> out.writeLong(workerId)).toBuffer();
+      return encodeWorkerIds(TAG, workerIds);
     }
   }
 
@@ -67,6 +72,16 @@ public sealed interface LauncherRequest {
     @Override
     public ByteBuffer encode() {
       return new WireWriter().writeByte(TAG).writeLong(workerId).toBuffer();
+    }
+  }
+
+  /** Lists the sender's connected workers, after each change and in place of a heartbeat. */
+  record OwnedWorkers(List<Long> workerIds) implements LauncherRequest {
+    private static final int TAG = 5;
+
+    @Override
+    public ByteBuffer encode() {
+      return encodeWorkerIds(TAG, workerIds);
     }
   }
 

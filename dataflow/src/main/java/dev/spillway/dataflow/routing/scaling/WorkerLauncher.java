@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing.scaling;
 
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.List;
 
 /**
@@ -18,6 +19,10 @@ public interface WorkerLauncher {
 
   /** Returns the zone in which its workers run, or an empty string. */
   String getZone();
+
+  default StartTimeouts getStartTimeouts() {
+    return StartTimeouts.DEFAULT;
+  }
 
   /** Starts one worker per id. Each dials this node and presents its id. */
   void launchWorkers(List<Long> workerIds);

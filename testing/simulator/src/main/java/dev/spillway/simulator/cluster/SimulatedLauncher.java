@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.worker.protocol.StartTimeouts;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.Host;
@@ -121,7 +122,7 @@ final class SimulatedLauncher implements ConnectionListener {
   private void sendReport() {
     long launcherId = sharedHost == null ? 0 : hosts.getSharedHosts().indexOf(sharedHost);
     router.send(
-        new LauncherReport(launcherId, coreCount, slotCount - getWorkerCount(), endedWorkerIds, "")
+        new LauncherReport(launcherId, coreCount, slotCount - getWorkerCount(), endedWorkerIds, "", StartTimeouts.DEFAULT, false)
             .encode());
     endedWorkerIds.clear();
   }
