@@ -4,7 +4,6 @@ import static dev.spillway.systemtest.CommandProcess.INSTALLATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import java.util.List;
 import dev.spillway.cli.cluster.Provisioner;
 import dev.spillway.testkit.LoadRun;
 import dev.spillway.testkit.RunOptions;
@@ -19,6 +18,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.worker.protocol.StartTimeouts;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.Host;
@@ -12,6 +11,7 @@ import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
+import dev.spillway.worker.protocol.StartTimeouts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +122,14 @@ final class SimulatedLauncher implements ConnectionListener {
   private void sendReport() {
     long launcherId = sharedHost == null ? 0 : hosts.getSharedHosts().indexOf(sharedHost);
     router.send(
-        new LauncherReport(launcherId, coreCount, slotCount - getWorkerCount(), endedWorkerIds, "", StartTimeouts.DEFAULT, false)
+        new LauncherReport(
+                launcherId,
+                coreCount,
+                slotCount - getWorkerCount(),
+                endedWorkerIds,
+                "",
+                StartTimeouts.DEFAULT,
+                false)
             .encode());
     endedWorkerIds.clear();
   }
