@@ -734,7 +734,7 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [id, name, table, window_ms, window_kind, window_size_ms, sql, effective_time, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, window_kind, window_size_ms, sql, effective_time, ranked, rank_column, key_columns, columns]
       properties:
         id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
@@ -744,6 +744,7 @@ components:
         window_size_ms: {type: integer, description: The length of the longest window.}
         sql: {type: string}
         effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
+        ranked: {type: boolean, description: Whether the view is a top-k.}
         rank_column: {type: [string, "null"]}
         key_columns: {type: array, items: {type: string}}
         columns: {$ref: "#/components/schemas/Columns"}

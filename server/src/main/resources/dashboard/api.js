@@ -11,8 +11,9 @@
  *   producers: {table: string, non_idempotent_clients: RejectedClient[]}[]}} Status
  * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
  * @typedef {{name: string, type: string}} Column
- * @typedef {{id: number, name: string, table: string, sql: string, window_ms: number, columns: Column[],
- *   key_columns: string[], rank_column: string | null, effective_time: string}} View
+ * @typedef {{id: number, name: string, table: string, sql: string, window_ms: number, window_kind: string,
+ *   window_size_ms: number, columns: Column[], key_columns: string[], ranked: boolean, rank_column: string | null,
+ *   effective_time: string}} View
  * @typedef {{tables: {name: string, primary_key: string[], format: string}[], views: View[]}} Catalog
  * @typedef {Record<string, unknown>} Row
  * @typedef {{window_start: string, window_end: string, row_count: string, rows: Row[]}} ResultWindow
@@ -39,13 +40,21 @@ export function storeToken(token) {
   return isValid;
 }
 
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_STORAGE_KEY) !== null;
+}
+
+export function removeToken() {
+  sessionStorage.removeItem(TOKEN_STORAGE_KEY);
+}
+
 /** @param {unknown} error of a request */
 export function describeError(error) {
   return error instanceof ApiError ? error.message : "The node does not respond.";
 }
 
 /** @param {string} path */
-async function fetchText(path) {
+export async function fetchText(path) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(path, {
     headers: token ? { Authorization: `Bearer ${token}` } : {},

@@ -8,7 +8,20 @@ import uPlot from "./uplot.js";
 const CHART_HEIGHT = 130;
 const MAX_SAMPLE_INTERVAL_MILLIS = 2500;
 const MIN_TIME_SPAN_SECONDS = 60;
+const ACTIVITY_MILLIS = 300_000;
+/** Larger values are plotted in units of a power of ten, since uPlot finds no ticks beyond 17 digits. */
+const MAX_PLOTTED_POWER = 8;
 const INTEGER_TICK_STEPS = Array.from({ length: 10 }, (_, power) => [1, 2, 5].map((n) => n * 10 ** power)).flat();
+
+/**
+ * Keeps the samples that the page has from before the node's own, which a restart of the node discards.
+ * @param {Sample[]} previous @param {Sample[]} latest @param {number} nowMillis
+ */
+export function mergeSamples(previous, latest, nowMillis) {
+  const endMillis = latest.length === 0 ? nowMillis : Date.parse(latest[0].time);
+  const isKept = (/** @type {number} */ millis) => millis > nowMillis - ACTIVITY_MILLIS && millis < endMillis;
+  return [...previous.filter((sample) => isKept(Date.parse(sample.time))), ...latest];
+}
 
 /**
  * Returns one field of the samples, with null wherever the node took none, up to nowMillis.
@@ -32,6 +45,7 @@ export class Chart {
   #plot;
   /** @type {Point[]} */
   #points = [];
+  #axisUnit = 1;
 
   /**
    * @param {HTMLElement} parent
@@ -49,7 +63,7 @@ export class Chart {
 
     const color = getColor(colorVariable);
     this.element.style.setProperty("--series", color);
-    const options = createPlotOptions(color, minAxisValue);
+    const options = createPlotOptions(color, minAxisValue, (value) => formatCompact(value * this.#axisUnit));
     options.hooks = { setCursor: [() => this.#renderCaption()] };
     if (hasBars) {
       Object.assign(options.series[1], { paths: uPlot.paths.bars?.({ size: [0.9, 24, 2] }), fill: color, width: 0 });
@@ -63,7 +77,12 @@ export class Chart {
   /** @param {Point[]} points @param {string | number | null | undefined} headline */
   render(points, headline) {
     this.#points = points;
-    this.#plot.setData([points.map((point) => point.millis / 1000), points.map((point) => point.value)]);
+    const magnitude = Math.max(1, ...points.map((point) => Math.abs(point.value ?? 0)));
+    this.#axisUnit = 10 ** Math.max(0, Math.floor(Math.log10(magnitude)) - MAX_PLOTTED_POWER);
+    this.#plot.setData([
+      points.map((point) => point.millis / 1000),
+      points.map(({ value }) => (value === null ? null : value / this.#axisUnit)),
+    ]);
     this.element.dataset.gapCount = String(points.filter((point) => point.value === null).length);
     updateText(this.output, formatDecimal(headline ?? "–"));
     this.#renderCaption();
@@ -87,8 +106,8 @@ function getColor(variable) {
   return getComputedStyle(document.documentElement).getPropertyValue(variable).trim();
 }
 
-/** @param {string} color @param {number} minAxisValue @returns {uPlot.Options} */
-function createPlotOptions(color, minAxisValue) {
+/** @param {string} color @param {number} minAxisValue @param {(value: number) => string} formatTick @returns {uPlot.Options} */
+function createPlotOptions(color, minAxisValue, formatTick) {
   const axis = { stroke: getColor("--muted"), font: "11px Inter, system-ui, sans-serif", ticks: { show: false } };
   return {
     width: 300,
@@ -110,11 +129,11 @@ function createPlotOptions(color, minAxisValue) {
       },
       {
         ...axis,
-        size: 42,
+        size: 48,
         space: 28,
         incrs: INTEGER_TICK_STEPS,
         grid: { stroke: getColor("--border"), width: 1 },
-        values: (_plot, values) => values.map(formatCompact),
+        values: (_plot, values) => values.map(formatTick),
       },
     ],
     series: [{}, { stroke: color, fill: `${color}22`, width: 2, points: { show: false } }],

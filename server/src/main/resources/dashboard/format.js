@@ -1,11 +1,15 @@
-/** @import { ResultWindow } from "./api.js" */
+/** @import { ResultWindow, View } from "./api.js" */
 
 const MAX_SCALE = 38;
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const SCIENTIFIC_FORMAT = new Intl.NumberFormat("en", { notation: "scientific", maximumSignificantDigits: 2 });
+/** The compact notation ends with trillions. */
+const MIN_SCIENTIFIC_VALUE = 1e15;
+const LONG_DURATION_UNITS = /** @type {const} */ ([["d", 86_400_000], ["h", 3_600_000], ["min", 60_000]]);
 
 /** @param {number} value */
 export function formatCompact(value) {
-  return COMPACT_FORMAT.format(value);
+  return (Math.abs(value) < MIN_SCIENTIFIC_VALUE ? COMPACT_FORMAT : SCIENTIFIC_FORMAT).format(value);
 }
 
 /** Adds thousands separators without converting to a double. @param {string | number} value */
@@ -46,6 +50,21 @@ export function formatCount(count, noun) {
 /** @param {number} millis */
 export function formatDuration(millis) {
   return millis < 1000 ? `${millis} ms` : `${formatDecimal(Math.round(millis / 100) / 10)} s`;
+}
+
+/** Uses the largest unit that divides a window's length. @param {number} millis */
+export function formatWindowLength(millis) {
+  const unit = LONG_DURATION_UNITS.find(([, unitMillis]) => millis % unitMillis === 0);
+  return unit === undefined ? formatDuration(millis) : `${millis / unit[1]} ${unit[0]}`;
+}
+
+/** @param {View} view */
+export function describeWindows(view) {
+  const [size, step] = [view.window_size_ms, view.window_ms].map(formatWindowLength);
+  if (view.window_kind === "cumulate") {
+    return `${step} step of a cumulative window of ${size}`;
+  }
+  return view.window_size_ms > view.window_ms ? `${size} window, which slides by ${step}` : `${size} window`;
 }
 
 /**

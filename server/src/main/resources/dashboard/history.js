@@ -1,7 +1,7 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { Chart } from "./charts.js";
 import { createElement, createTable, fitTable, updateChildren, updateText } from "./dom.js";
-import { compareNumbers, formatCell, formatCount, formatDuration, formatTime, formatWindowEnd } from "./format.js";
+import { compareNumbers, describeWindows, formatCell, formatCount, formatTime, formatWindowEnd } from "./format.js";
 import { createKeyFilter, createRowCells, isMeasure, listColumns } from "./rows.js";
 
 /** @import { ResultWindow, View } from "./api.js" */
@@ -29,6 +29,8 @@ export class KeyHistory {
   #pageMillis = MIN_PAGE_MILLIS;
   #isLoading = false;
   #isDestroyed = false;
+  /** While it is set, the figures and the caption stay as they are. */
+  isPaused = false;
 
   /** @param {HTMLElement} container @param {View} view @param {Key} key @param {() => void} onClose */
   constructor(container, view, key, onClose) {
@@ -40,11 +42,19 @@ export class KeyHistory {
     const heading = createElement("h2", "", title, createElement("span", "muted", ` last five minutes in ${view.name}`));
     const closeButton = createElement("button", "link", "Close");
     closeButton.addEventListener("click", onClose);
+    const pauseButton = createElement("button", "link", "Pause");
+    pauseButton.addEventListener("click", () => {
+      this.isPaused = !this.isPaused;
+      updateText(pauseButton, this.isPaused ? "Resume" : "Pause");
+    });
+    const header = createElement("div", "view-header", heading, createElement("div", "actions", pauseButton, closeButton));
+    this.#body.tabIndex = 0;
+    this.#body.ariaLabel = "Rows of the history";
     const chartRow = createElement("div", "chart-row");
-    container.replaceChildren(createElement("div", "view-header", heading, closeButton), this.#caption, chartRow, this.#body);
+    container.replaceChildren(header, this.#caption, chartRow, this.#body);
     this.#charts = new Map(this.#columns.filter((column) => isMeasure(view, column)).map(({ name }) =>
       [name, new Chart(chartRow, {
-        title: name, description: `largest value per ${formatDuration(view.window_ms)} window`, unit: "maximum",
+        title: name, description: `largest value per ${describeWindows(view)}`, unit: "maximum",
         colorVariable: "--input", minAxisValue: 1, hasBars: true,
       })]));
   }
@@ -76,7 +86,7 @@ export class KeyHistory {
     }
     try {
       let caughtUpMillis;
-      while (!this.#isDestroyed) {
+      while (!this.#isDestroyed && !this.isPaused) {
         const pageMillis = this.#pageMillis;
         if (caughtUpMillis !== this.#nowMillis) {
           const toMillis = this.#endMillis + pageMillis;
@@ -124,7 +134,7 @@ export class KeyHistory {
   }
 
   #render() {
-    if (this.#isDestroyed) {
+    if (this.#isDestroyed || this.isPaused) {
       return;
     }
     const fromMillis = this.#nowMillis - HISTORY_MILLIS;
@@ -147,8 +157,10 @@ export class KeyHistory {
     fitTable(this.#body);
     const isOutdated = this.#nowMillis - this.#endMillis > this.view.window_ms + MAX_OVERDUE_MILLIS;
     this.#caption.classList.toggle("error", isOutdated);
+    // An overlapping window starts long before the step that it adds.
+    const startMillis = entries.length === 0 ? fromMillis : entries[0][0] - this.view.window_ms;
     updateText(this.#caption, `${isOutdated ? "Not current: " : ""}${formatCount(rows.length, "row")}`
-      + ` from ${formatTime(entries[0]?.[1].window_start ?? fromMillis)} to ${formatTime(this.#endMillis)}`
+      + ` from ${formatTime(startMillis)} to ${formatTime(this.#endMillis)}`
       + (entries.length < loaded.length
         ? ` · without the windows before ${formatTime(this.view.effective_time)}, which have an earlier definition` : "")
       + (this.#startMillis > fromMillis ? " · loading older windows…" : ""));

@@ -1,6 +1,6 @@
 import { getDelaySeverity, listAlerts, renderAlerts } from "./alerts.js";
-import { ApiError, describeError, fetchJson, storeToken } from "./api.js";
-import { Chart, selectPoints } from "./charts.js";
+import { ApiError, describeError, fetchJson } from "./api.js";
+import { Chart, mergeSamples, selectPoints } from "./charts.js";
 import { DeadLetterList } from "./dead-letters.js";
 import { getElement, updateText } from "./dom.js";
 import { markCurrent, markStale } from "./header.js";
@@ -8,6 +8,7 @@ import { KeyHistory } from "./history.js";
 import { renderKeyedTables } from "./keyed-tables.js";
 import { renderNodes } from "./nodes.js";
 import { renderPlan } from "./plan.js";
+import { addSessionListeners } from "./session.js";
 import { ViewGrid } from "./views.js";
 
 /** @import { Catalog, GroupLag, Sample, Status, View } from "./api.js" */
@@ -29,7 +30,9 @@ const charts = /** @type {const} */ ([
   return { field: options.field, chart };
 });
 const viewGrid = new ViewGrid(getElement("views"), (view, key) => {
+  historyOpener = document.activeElement;
   openHistory(view, key);
+  getElement("history").focus({ preventScroll: true });
   getElement("history").scrollIntoView();
 });
 const deadLetters = new DeadLetterList(getElement("dead-letters"), getElement("dead-letter-count"));
@@ -40,6 +43,10 @@ let views = [];
 let groupLags = [];
 /** @type {KeyHistory | null} */
 let keyHistory = null;
+/** @type {Element | null} */
+let historyOpener = null;
+/** @type {Sample[]} */
+let activitySamples = [];
 let clusterTimeMillis = 0;
 
 /** @param {View} view @param {Key} key */
@@ -47,12 +54,15 @@ function openHistory(view, key) {
   closeHistory();
   const container = getElement("history");
   container.hidden = false;
-  keyHistory = new KeyHistory(container, view, key, closeHistory);
+  keyHistory = new KeyHistory(container, view, key, leaveHistory);
   void keyHistory.refresh(clusterTimeMillis);
 }
 
 /** Follows a replacement of the history's view, and ends the history if its key is gone. @param {KeyHistory} history */
 function refreshHistory(history) {
+  if (history.isPaused) {
+    return;
+  }
   const view = views.find(({ id }) => id === history.view.id);
   if (view === undefined) {
     history.invalidate("the view was dropped.");
@@ -69,6 +79,14 @@ function closeHistory() {
   keyHistory?.destroy();
   keyHistory = null;
   getElement("history").hidden = true;
+}
+
+/** Closes the history, and returns the focus to the control that opened it. */
+function leaveHistory() {
+  closeHistory();
+  if (historyOpener instanceof HTMLElement) {
+    historyOpener.focus();
+  }
 }
 
 /** @param {Status} status @param {Catalog} catalog @param {Sample[]} samples */
@@ -100,7 +118,8 @@ async function refreshPage() {
   renderAlerts(getElement("alerts"), alerts);
   renderNodes(getElement("nodes"), status);
   renderKeyedTables(getElement("keyed-tables"), status, catalog);
-  renderActivity(status, catalog, samples);
+  activitySamples = mergeSamples(activitySamples, samples, clusterTimeMillis);
+  renderActivity(status, catalog, activitySamples);
   // These requests can be slow, and must not delay the next status.
   viewGrid.refresh(views, clusterTimeMillis);
   void deadLetters.refresh(status.dead_letter_count);
@@ -129,9 +148,7 @@ async function pollWhileVisible(refresh, intervalMillis) {
   setTimeout(() => pollWhileVisible(refresh, intervalMillis), startMillis + intervalMillis - performance.now());
 }
 
-getElement("token-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  getElement("token-error").hidden = storeToken(/** @type {HTMLInputElement} */ (getElement("token-input")).value.trim());
-});
+addSessionListeners();
+getElement("history").addEventListener("keydown", (event) => event.key === "Escape" && leaveHistory());
 void pollWhileVisible(() => refreshPage().catch(renderFailure), POLL_INTERVAL_MILLIS);
 void pollWhileVisible(refreshGroupLags, GROUP_POLL_INTERVAL_MILLIS);

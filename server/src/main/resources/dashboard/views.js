@@ -1,6 +1,6 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { createElement, createPlaceholder, createTable, fitTable, updateChildren, updateText } from "./dom.js";
-import { formatCount, formatDuration, formatWindowEnd, parseCell } from "./format.js";
+import { formatCount, formatWindowEnd, formatWindowLength, parseCell } from "./format.js";
 import { createKeyFilter, createRowCells, getKey, hasEarlierColumns, isMeasure, isStringColumn, listColumns } from "./rows.js";
 
 /** @import { Key, KeyListener } from "./rows.js" */
@@ -56,7 +56,8 @@ class ViewCard {
     this.#view = view;
     this.#columns = listColumns(view);
     this.#barColumn = this.#columns.find((column) => isMeasure(view, column))?.name;
-    this.#orderColumn = view.rank_column ?? this.#barColumn;
+    // A top-k without a rank column is stored in the order of its ranks.
+    this.#orderColumn = view.rank_column ?? (view.ranked ? undefined : this.#barColumn);
 
     const heading = createElement("h2", "", view.name);
     heading.title = view.sql;
@@ -134,7 +135,7 @@ class ViewCard {
       updateChildren(this.#body, createPlaceholder(result));
     } else if (!this.#hasSelection()) {
       this.#windowEndMillis = Date.parse(result.window_end);
-      const length = formatDuration(this.#windowEndMillis - Date.parse(result.window_start));
+      const length = formatWindowLength(this.#windowEndMillis - Date.parse(result.window_start));
       updateText(this.#caption, `${length} window ending ${formatWindowEnd(result)} · ${formatCount(result.row_count, "row")}`);
       this.#renderRows(result.rows);
       fitTable(this.#body);

@@ -105,6 +105,7 @@ final class CatalogJson {
             .put(
                 "effective_time",
                 Json.formatTime(cluster.definitionStarts().getOrDefault(view.id(), 0L)))
+            .put("ranked", view.topK().isPresent())
             .putNull("rank_column");
     ArrayNode keyColumns = json.putArray("key_columns");
     ArrayNode columns = json.putArray("columns");

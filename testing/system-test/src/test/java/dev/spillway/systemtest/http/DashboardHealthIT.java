@@ -1,5 +1,6 @@
 package dev.spillway.systemtest.http;
 
+import org.openqa.selenium.WebElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -76,6 +77,7 @@ class DashboardHealthIT {
       browser.awaitTexts("#nodes .badge", List.of("live", "live", "live")::equals);
       browser.awaitText("#health-badge", "healthy");
 
+      assertMetricsOpenAndSignOutEndsTheSession(token);
       assertPauseLeavesAGap(cluster);
 
       cluster.getNode(2).pause();
@@ -88,6 +90,39 @@ class DashboardHealthIT {
       assertThat(browser.awaitElement("header").getText())
           .contains("not current", "last update")
           .doesNotContain("live", "plan");
+    }
+  }
+
+  private void assertMetricsOpenAndSignOutEndsTheSession(String token) {
+    String dashboardTab = browser.getWindowHandle();
+    browser.awaitElement("#metrics-link").click();
+    await().atMost(LocalCluster.TIMEOUT).until(() -> browser.getWindowHandles().size() == 2);
+    for (String tab : browser.getWindowHandles()) {
+      if (!tab.equals(dashboardTab)) {
+        browser.switchTo().window(tab);
+        browser.awaitText("pre", "spillway_http_connections");
+        browser.close();
+      }
+    }
+    browser.switchTo().window(dashboardTab);
+
+    browser.awaitElement("#sign-out").click();
+    WebElement input = browser.awaitElement("#token-form:not([hidden]) input");
+    assertThat(browser.readTexts("#nodes td, [data-view], #sign-out:not([hidden])")).isEmpty();
+    input.sendKeys(token, Keys.ENTER);
+    browser.awaitText("#health-badge", "healthy");
+  }
+
+  @Test
+  void keepsItsActivityThroughARestartOfTheNode() throws Exception {
+    try (LocalCluster cluster = startNode(LocalCluster.builder(directory))) {
+      browser.awaitTexts("#input_rate", List.of("0")::equals);
+      cluster.getNode(0).kill();
+      browser.awaitText("#health-badge", "not current");
+
+      browser.awaitTexts("main:not(.stale) #input_rate", List.of("0")::equals);
+      // A gap lies between the samples of the two processes.
+      assertThat(browser.readTexts("#charts [data-gap-count='0']")).isEmpty();
     }
   }
 

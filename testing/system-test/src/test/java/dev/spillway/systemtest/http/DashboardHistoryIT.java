@@ -105,6 +105,60 @@ class DashboardHistoryIT {
   }
 
   @Test
+  void historyTakesTheFocusPausesAndHasAnAxisForLargeValues() throws Exception {
+    createView("MAX(x) AS n", "");
+    String events = "{'k':'a','x':30000000000000000000}";
+    awaitValues(events, "[data-key]", "a");
+    browser.executeScript(
+        """
+        window.canvasTexts = new Set();
+        const { fillText } = CanvasRenderingContext2D.prototype;
+        CanvasRenderingContext2D.prototype.fillText = function (text, ...rest) {
+          canvasTexts.add(String(text));
+          fillText.call(this, text, ...rest);
+        };
+        """);
+    findKey("a");
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> (Boolean) browser.executeScript("return canvasTexts.has('2E19')"));
+
+    new Actions(browser).sendKeys(Keys.TAB, Keys.ENTER).perform();
+    browser.awaitText("#history button", "Resume");
+    List<String> pausedTexts = browser.readTexts("#history");
+    awaitValues("{'k':'a','x':7}", "[data-view=v] td.numeric", "7.000000000000000000");
+    assertThat(browser.readTexts("#history")).isEqualTo(pausedTexts);
+    new Actions(browser).sendKeys(Keys.ENTER).perform();
+    browser.awaitText(HISTORY_VALUES, "7.000000000000000000");
+
+    new Actions(browser).sendKeys(Keys.ESCAPE).perform();
+    browser.awaitElement("#history[hidden]");
+    browser.awaitElement("[data-view=v] input:focus");
+  }
+
+  @Test
+  void ascendingTopKOfSlidingWindowsShowsItsFirstRanks() throws Exception {
+    cluster.executeSql(
+        0,
+        """
+        CREATE VIEW v AS SELECT k, n FROM (
+          SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY n) AS r
+          FROM (SELECT window_start, window_end, k, CAST(MIN(x) AS INT) AS n
+            FROM TABLE(HOP(TABLE t, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '5' MINUTE))
+            GROUP BY window_start, window_end, k))
+        WHERE r <= 3
+        """);
+    String events = "{'k':'a','x':4}{'k':'b','x':3}{'k':'c','x':2}{'k':'d','x':1}";
+    awaitValues(events, "[data-key]", "d", "c", "b");
+    assertThat(browser.readTexts("[data-key]")).containsExactly("d", "c", "b");
+    browser.awaitText("[data-view=v] .caption", "5 min window ending");
+
+    findKey("c");
+    awaitValues(events, HISTORY_VALUES, "2");
+    browser.awaitText("#history .card .caption", "5 min window, which slides by 1 s");
+  }
+
+  @Test
   void historyHasOnlyTheWindowsOfThePresentDefinition() throws Exception {
     createView("MAX(500) AS n", "");
     String events = "{'k':'a'}";
