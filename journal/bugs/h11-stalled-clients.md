@@ -1,4 +1,4 @@
-# H11: librdkafka clients stall under overlapping faults (partly open)
+# H11: librdkafka clients stall under overlapping faults
 
 **Found by** the independent history tester: a group stalled for 32 s and its producers for about a minute, while HTTP clients waited about 20 s.
 
@@ -32,7 +32,19 @@ but a node that has not answered ApiVersions does not count as up. Measured with
 
 The first disconnects are what makes a client refresh its metadata until the other nodes have a new leader, hence the 2 s.
 
-**Test.** `MetadataOutageTest`. Its first test is still expected to fail, because a node disconnects in the first 2 s.
+**The first 2 s.** A node now answers librdkafka with its last metadata during them, so an outage causes one disconnect at most. franz-go always gets that answer: it asks the nodes in turn,
+and release 1.20 takes a close at its first request for a missing SASL setting. That part has only a unit test. Three nodes behind iptables, librdkafka 2.14, four producers, two faults of each kind:
+
+| Longest wait of the producers | Disconnects | Last metadata |
+|---|---|---|
+| The leader is cut off | 1.3 to 2.8 s | 2.4 to 2.6 s |
+| A follower is cut off | 2.1 to 2.4 s | 2.2 to 2.5 s |
+| After all links were cut for 2.5 s | 1.2 to 1.5 s | 1.0 to 1.4 s |
+
+So a stale answer did not keep a client on a cut-off node, which was the reason for the disconnect. **Wrong guess:** that the disconnects caused the remaining second.
+A topic error such as `LEADER_NOT_AVAILABLE` was rejected by reasoning: it makes groups rebalance, and a Java producer block.
+
+**Test.** `MetadataOutageTest`.
 
 **Not ours.** The backoff from a stopped node, whose connections are refused. And after a stop of 47 s, dynamic members read nothing for over 30 s: librdkafka had dropped its member id at its session timeout,
 and its new join waits for the old member's session. To the coordinator that equals a second consumer that joins while the first is slow to return.

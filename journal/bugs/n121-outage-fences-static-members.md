@@ -6,4 +6,4 @@
 
 **Fix.** An empty member id gets `UNKNOWN_MEMBER_ID`, after which the client joins again. It costs nothing.
 
-**Test.** `ConsumerGroupTest.doesNotFenceAStaticMemberThatHasClearedItsMemberId`.
+**Test.** `ClassicGroupTest.doesNotFenceAStaticMemberThatHasClearedItsMemberId`.

@@ -7,5 +7,7 @@ With the rebalance finished before the drop, they read all at once. The tester's
 
 **Cause.** The group's leader assigns from metadata that lacks the view, and librdkafka does not join again when the view is back with the same partitions.
 
-**Open.** The coordinator could start a rebalance when a view is created that a stable group subscribes to and has not assigned. It would have to parse subscriptions and assignments, also after a failover. That was not attempted.
-`GroupStateTest.groupWithoutAssignmentsRebalancesWhenItsViewIsCreated` is expected to fail.
+**Fix.** At a heartbeat of a stable classic group, once for each generation and catalog, the coordinator parses the subscriptions and assignments. If an existing view is subscribed and no member has a partition of it, it starts a rebalance.
+It does so at most twice for a view, because an assignor may omit one on purpose. Nothing is stored, so a new coordinator checks again.
+
+**Test.** `GroupStateTest.groupWithoutAssignmentsRebalancesWhenItsViewIsCreated`.

@@ -187,6 +187,13 @@ public final class WindowTable {
     return table == null ? 0 : table.getColumnSwitchMillis();
   }
 
+  /** Returns the offset of the next record of a table's partition, if that exists. */
+  public Optional<Long> findEndOffset(int tableId, int partition) {
+    return Optional.ofNullable(tables.get(tableId))
+        .filter(input -> input.hasPartition(partition))
+        .map(input -> input.getEndOffset(partition));
+  }
+
   /** Returns whether any input of the table has been committed. */
   public boolean hasHadInput(int tableId) {
     TableInput input = tables.get(tableId);

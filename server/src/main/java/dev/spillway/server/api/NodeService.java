@@ -67,6 +67,9 @@ public interface NodeService {
   /** Never fails. Batches that one thread appends are sequenced in that order. */
   CompletableFuture<AppendResult> append(ProducerBatch batch);
 
+  /** Fails with {@link java.util.NoSuchElementException} if the table has no such partition. */
+  CompletableFuture<Long> getTableEndOffset(int tableId, int partition);
+
   /** Returns the positions that a table has for {@code sourceIds}, after all earlier commits. */
   CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(int tableId, Set<Long> sourceIds);
 

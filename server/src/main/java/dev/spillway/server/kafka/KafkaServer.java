@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka;
 
+import dev.spillway.server.kafka.group.ConsumerHeartbeatHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.api.ClientSecurity;
@@ -71,7 +72,9 @@ public final class KafkaServer implements AutoCloseable {
       throws IOException {
     var cache = new MetadataCache(node);
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
-    var dispatcher = new ApiDispatcher(node::getCluster, new OutageHold(node, cache)::awaitService);
+    var outageHold = new OutageHold(node, cache);
+    var dispatcher = new ApiDispatcher(node::getCluster, outageHold::awaitService);
+    dispatcher.addRoute(ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache, outageHold)));
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, node, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
@@ -142,7 +145,6 @@ public final class KafkaServer implements AutoCloseable {
         ApiKeys.FETCH, 12, new FetchHandler(node, cache, limits.maxResponseBytes()));
     dispatcher.addRoute(
         ApiKeys.LIST_OFFSETS, 6, new ConcurrencyLimiter(new ListOffsetsHandler(node, cache)));
-    dispatcher.addRoute(ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache)));
     dispatcher.addImmediateRoute(ApiKeys.CREATE_TOPICS, 7, topics::createTopics);
     dispatcher.addRoute(
         ApiKeys.DESCRIBE_CONFIGS,
@@ -164,7 +166,8 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(ApiKeys.SYNC_GROUP, 5, membership::syncGroup);
     dispatcher.addRoute(ApiKeys.HEARTBEAT, 4, membership::renewSession);
     dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
-    dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 8, offsets::commitOffsets);
+    dispatcher.addRoute(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1, new ConsumerHeartbeatHandler(coordinator, cache));
+    dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 9, offsets::commitOffsets);
     dispatcher.addRoute(
         ApiKeys.OFFSET_FETCH,
         7,

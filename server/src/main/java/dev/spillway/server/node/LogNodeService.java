@@ -176,6 +176,11 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
+    return access.read(state -> state.getWindows().findEndOffset(tableId, partition).orElseThrow());
+  }
+
+  @Override
   public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
       int tableId, Set<Long> sourceIds) {
     return access.readLatest(

@@ -267,6 +267,11 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+ public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
+return completedFuture(appends.stream().filter(append -> append.batch().partition() == partition).count());
+}
+
+@Override
     public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
         int tableId, Set<Long> sourceIds) {
       return completedFuture(sourcePositions);

@@ -255,9 +255,6 @@ class GroupStateTest {
 
   /** The leader has assigned nothing, as it does while the view is dropped. */
   @Test
-  @ExpectedToFail(
-      value = "N325: the creation of a view starts no rebalance of its subscribers",
-      withExceptions = AssertionError.class)
   void groupWithoutAssignmentsRebalancesWhenItsViewIsCreated() throws Exception {
     JoinGroupRequestData join = createJoin(GROUP, 0);
     ByteBuffer subscription =

@@ -1,5 +1,7 @@
 package dev.spillway.server.kafka;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -17,15 +19,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MetadataOutageTest {
   @AutoClose private final FakeCluster cluster = new FakeCluster();
 
-  @Test
-  @ExpectedToFail(
-      value = "H11: the node disconnects, which doubles the client's reconnect backoff",
-      withExceptions = AssertionError.class)
-  void nodeWithoutASequencerAnswersMetadataOnTheSameConnection() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"librdkafka", "kgo"})
+  void nodeWithoutASequencerAnswersMetadataOnTheSameConnection(String softwareName) throws IOException {
     cluster.startNode(0);
     cluster.isolatedNodeIds.add(0);
     try (var client = new RawClient(cluster.getPort(0))) {
-      client.send(new MetadataRequestData(), 9);
+      client.negotiateVersions(softwareName).send(new MetadataRequestData(), 9);
       assertThatCode(client::receive).doesNotThrowAnyException();
     }
   }

@@ -1,5 +1,7 @@
 package dev.spillway.server.kafka.fetch;
 
+import dev.spillway.server.kafka.metadata.Topic;
+import static java.util.Objects.requireNonNull;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.TimedOffset;
@@ -59,13 +61,18 @@ public final class ListOffsetsHandler implements ApiHandler {
         var entry = new ListOffsetsPartitionResponse().setPartitionIndex(index);
         topicResponse.partitions().add(entry);
         var access = StreamAccess.resolve(metadata, request.getSession(), topic.name(), index);
-        if (!access.isGranted()) {
+        Topic table = metadata.findTopic(topic.name());
+        boolean isTable =
+            table != null
+                && table.kind() != Topic.Kind.STREAM
+                && access.user().canDescribe(table.name());
+        if (!isTable && !access.isGranted()) {
           entry.setErrorCode(access.error().code());
         } else if (!isCurrent || !metadata.isServing()) {
           entry.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         } else {
           lookups.add(
-              findOffset(access.streamId(), index, partition.timestamp())
+              (isTable ? findTableOffset(requireNonNull(table), index, partition.timestamp()) : findOffset(access.streamId(), index, partition.timestamp()))
                   .thenApply(
                       found ->
                           entry.setOffset(found.offset()).setTimestamp(found.timestampMillis()))
@@ -76,6 +83,12 @@ public final class ListOffsetsHandler implements ApiHandler {
     }
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> response);
+  }
+
+  /** A table has no record to read, as if each were deleted when it commits. */
+  private CompletableFuture<TimedOffset> findTableOffset(Topic table, int partition, long timestamp) {
+    return node.getTableEndOffset(table.id(), partition)
+        .thenApply(endOffset -> new TimedOffset(timestamp >= 0 ? UNKNOWN : endOffset, UNKNOWN));
   }
 
   private CompletableFuture<TimedOffset> findOffset(int streamId, int partition, long timestamp) {

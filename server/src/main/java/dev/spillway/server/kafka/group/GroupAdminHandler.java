@@ -1,5 +1,7 @@
 package dev.spillway.server.kafka.group;
 
+import java.util.Locale;
+import org.apache.kafka.common.GroupType;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.api.ClientSecurity.Right;
@@ -22,6 +24,8 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Answers ListGroups, DescribeGroups and DeleteGroups, which needs the admin right. */
 public final class GroupAdminHandler {
+  private record TypedGroup(DescribedGroup description, GroupType type) {}
+
   private final GroupCoordinator coordinator;
 
   public GroupAdminHandler(GroupCoordinator coordinator) {
@@ -39,15 +43,15 @@ public final class GroupAdminHandler {
 
   /** A group that could not be loaded fails the list, which would otherwise lack it silently. */
   private static ListGroupsResponseData createListResponse(
-      ListGroupsRequestData filter, List<DescribedGroup> groups) {
+      ListGroupsRequestData filter, List<TypedGroup> groups) {
     short unavailableCode = Errors.COORDINATOR_NOT_AVAILABLE.code();
-    if (groups.stream().anyMatch(group -> group.errorCode() == unavailableCode)) {
+    if (groups.stream().anyMatch(group -> group.description.errorCode() == unavailableCode)) {
       return new ListGroupsResponseData().setErrorCode(unavailableCode);
     }
     return new ListGroupsResponseData()
         .setGroups(
             groups.stream()
-                .filter(group -> group.errorCode() == Errors.NONE.code())
+                .filter(group -> group.description.errorCode() == Errors.NONE.code())
                 .map(GroupAdminHandler::toListedGroup)
                 .filter(group -> matchesFilter(filter.statesFilter(), group.groupState()))
                 .filter(group -> matchesFilter(filter.typesFilter(), group.groupType()))
@@ -57,7 +61,7 @@ public final class GroupAdminHandler {
   public CompletableFuture<DescribeGroupsResponseData> describeGroups(Request request) {
     List<String> groupIds = request.parseBody(DescribeGroupsRequestData::new).groups();
     Request.checkEntryCount(groupIds.size());
-    return mapGroups(groupIds, id -> describeGroup(request.getSession(), id))
+    return mapGroups(groupIds, id -> describeGroup(request.getSession(), id).thenApply(TypedGroup::description))
         .thenApply(new DescribeGroupsResponseData()::setGroups);
   }
 
@@ -78,14 +82,18 @@ public final class GroupAdminHandler {
             });
   }
 
-  private CompletableFuture<DescribedGroup> describeGroup(ClientSession session, String groupId) {
-    return coordinator
-        .accessGroup(
-            session,
-            groupId,
-            (group, _) -> completedFuture(group.describe()),
-            error -> new DescribedGroup().setErrorCode(error.code()))
-        .thenApply(description -> description.setGroupId(groupId));
+  private CompletableFuture<TypedGroup> describeGroup(ClientSession session, String groupId) {
+    return coordinator.accessGroup(
+        session,
+        groupId,
+        (group, _) ->
+            completedFuture(
+                new TypedGroup(
+                    group.describe(coordinator.getMetadata()).setGroupId(groupId), group.getType())),
+        error ->
+            new TypedGroup(
+                new DescribedGroup().setGroupId(groupId).setErrorCode(error.code()),
+                GroupType.UNKNOWN));
   }
 
   private CompletableFuture<Errors> deleteGroup(Request request, String groupId) {
@@ -106,12 +114,13 @@ public final class GroupAdminHandler {
         error -> error);
   }
 
-  private static ListedGroup toListedGroup(DescribedGroup group) {
+  private static ListedGroup toListedGroup(TypedGroup typed) {
+ DescribedGroup group = typed.description;
     return new ListedGroup()
         .setGroupId(group.groupId())
         .setProtocolType(group.protocolType())
         .setGroupState(group.groupState())
-        .setGroupType("classic");
+        .setGroupType(typed.type.name().toLowerCase(Locale.ROOT));
   }
 
   private static boolean matchesFilter(List<String> filter, String value) {

@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.group;
 
+import java.util.concurrent.Executor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireReader;
@@ -92,6 +93,15 @@ public final class GroupCoordinator implements AutoCloseable {
   public void setReturnListener(LongConsumer listener) {
     returnListener = listener;
   }
+
+  /** Returns the only thread that may use a group. */
+  Executor getExecutor() {
+    return executor;
+  }
+
+  ClusterMetadata getMetadata() {
+ return cache.getMetadata();
+}
 
   GroupStore getStore() {
     return store;
@@ -309,7 +319,7 @@ public final class GroupCoordinator implements AutoCloseable {
     for (var entry : Map.copyOf(groups).entrySet()) {
       if (!isCoordinator(metadata, entry.getKey())) {
         groups.remove(entry.getKey());
-        entry.getValue().failPendingRequests(Errors.NOT_COORDINATOR);
+        entry.getValue().getClassic().failPendingRequests(Errors.NOT_COORDINATOR);
       }
     }
   }

@@ -12,7 +12,7 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One member of a {@link ConsumerGroup}, which owns and modifies it. */
+/** One member of a {@link ClassicGroup}, which owns and modifies it. */
 final class GroupMember {
   private static final int SILENCE_STEP_COUNT = 6;
   static final int FIXED_BYTES = 128;

@@ -68,10 +68,12 @@ public final class MembershipHandler {
         request,
         body.groupId(),
         (group, _) ->
-            group
+            group.getAssigned().hasGrants()
+                ? completedFuture(ClassicGroup.createJoinError(Errors.INCONSISTENT_GROUP_PROTOCOL, body.memberId()))
+                : group.getClassic()
                 .join(body, request.getClientId(), host, memberIdRequired)
                 .thenCompose(response -> commitStaticMember(group, body, response)),
-        error -> ConsumerGroup.createJoinError(error, body.memberId()));
+        error -> ClassicGroup.createJoinError(error, body.memberId()));
   }
 
   /** A later coordinator would fence a static member whose id it does not find in the store. */
@@ -88,7 +90,7 @@ public final class MembershipHandler {
             isStored ->
                 isStored
                     ? response
-                    : ConsumerGroup.createJoinError(Errors.GROUP_MAX_SIZE_REACHED, ""));
+                    : ClassicGroup.createJoinError(Errors.GROUP_MAX_SIZE_REACHED, ""));
   }
 
   public CompletableFuture<SyncGroupResponseData> syncGroup(Request request) {
@@ -96,7 +98,7 @@ public final class MembershipHandler {
     return coordinator.updateGroup(
         request,
         body.groupId(),
-        (group, _) -> group.sync(body),
+        (group, _) -> group.getClassic().sync(body),
         error -> new SyncGroupResponseData().setErrorCode(error.code()));
   }
 
@@ -106,9 +108,12 @@ public final class MembershipHandler {
         .updateGroup(
             request,
             body.groupId(),
-            (group, _) ->
-                completedFuture(
-                    group.heartbeat(body.memberId(), body.groupInstanceId(), body.generationId())),
+            (group, _) -> {
+              ClassicGroup classic = group.getClassic();
+              classic.checkAssignments(cache.getMetadata().topics());
+              return completedFuture(
+                    classic.heartbeat(body.memberId(), body.groupInstanceId(), body.generationId()));
+            },
             error -> error)
         .thenApply(error -> new HeartbeatResponseData().setErrorCode(error.code()));
   }
@@ -126,7 +131,7 @@ public final class MembershipHandler {
       ConsumerGroup group, LeaveGroupRequestData body, short version) {
     var response = new LeaveGroupResponseData();
     if (version < FIRST_LEAVE_VERSION_WITH_MEMBER_LIST) {
-      return response.setErrorCode(group.leave(body.memberId(), null).code());
+      return response.setErrorCode(group.removeMember(body.memberId(), null).code());
     }
     for (var member : body.members()) {
       response
@@ -135,7 +140,7 @@ public final class MembershipHandler {
               new MemberResponse()
                   .setMemberId(member.memberId())
                   .setGroupInstanceId(member.groupInstanceId())
-                  .setErrorCode(group.leave(member.memberId(), member.groupInstanceId()).code()));
+                  .setErrorCode(group.removeMember(member.memberId(), member.groupInstanceId()).code()));
     }
     return response;
   }

@@ -188,8 +188,7 @@ public final class OffsetHandler {
       Map<StreamPartition, CommittedOffset> offsets,
       Map<Integer, ConsumedTopic> topicsById) {
     Errors error =
-        group.validateCommit(
-            body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
+        group.validateCommit(body, offsets.keySet());
     if (error != Errors.NONE || offsets.isEmpty()) {
       return completedFuture(error);
     }

@@ -120,7 +120,12 @@ public record ClusterMetadata(
   }
 
   /** Changes when a topic is dropped and created again, which resets the clients' leader epochs. */
-  Uuid getTopicId(Topic topic) {
-    return new Uuid(view.clusterId(), (1L << Integer.SIZE) | Integer.toUnsignedLong(topic.id()));
+  public Uuid getTopicId(int id) {
+    return new Uuid(view.clusterId(), (1L << Integer.SIZE) | Integer.toUnsignedLong(id));
+  }
+
+  /** The inverse of {@link #getTopicId}. */
+  public static int toId(Uuid topicId) {
+    return (int) topicId.getLeastSignificantBits();
   }
 }

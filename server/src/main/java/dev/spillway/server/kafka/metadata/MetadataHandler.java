@@ -23,16 +23,21 @@ import org.apache.kafka.common.protocol.Errors;
 public final class MetadataHandler implements ApiHandler {
   private static final int FIRST_VERSION_WITH_NULL_NAMES = 12;
 
-  private final MetadataCache cache;
+  /** MirrorMaker 2 writes to such a topic of its source, and copies nothing while it waits. */
+  private static final String OFFSET_SYNCS_PREFIX = "mm2-offset-syncs.";
 
-  public MetadataHandler(MetadataCache cache) {
+  private final MetadataCache cache;
+  private final OutageHold outageHold;
+
+  public MetadataHandler(MetadataCache cache, OutageHold outageHold) {
+    this.outageHold = outageHold;
     this.cache = cache;
   }
 
   @Override
   public CompletableFuture<MetadataResponseData> handle(Request request) {
     ClusterMetadata metadata = cache.getMetadata();
-    if (!metadata.isServing()) {
+    if (!metadata.isServing() && !outageHold.allowsLastMetadata(request, metadata)) {
       // A disconnect makes the client ask another node. A stale answer could keep it here.
       return CompletableFuture.failedFuture(new IOException("this node has no current metadata"));
     }
@@ -76,7 +81,7 @@ public final class MetadataHandler implements ApiHandler {
     boolean byId = requested.name() == null || requested.name().isEmpty();
     for (Topic topic : metadata.topics().values()) {
       if ((byId
-              ? metadata.getTopicId(topic).equals(requested.topicId())
+              ? metadata.getTopicId(topic.id()).equals(requested.topicId())
               : topic.name().equals(requested.name()))
           && user.canDescribe(topic.name())) {
         return describeTopic(metadata, session, topic);
@@ -88,8 +93,10 @@ public final class MetadataHandler implements ApiHandler {
             : Errors.UNKNOWN_TOPIC_OR_PARTITION;
     if (!byId && !user.canDescribe(requested.name())) {
       error = Errors.TOPIC_AUTHORIZATION_FAILED;
-    } else if (!byId && metadata.view().catalog().findQuery(requested.name()).isPresent()) {
-      // A client would wait for an unknown topic to appear, and a named query never has one.
+    } else if (!byId
+        && (requested.name().startsWith(OFFSET_SYNCS_PREFIX)
+            || metadata.view().catalog().findQuery(requested.name()).isPresent())) {
+      // A client would wait for an unknown topic to appear, and these never do.
       error = Errors.INVALID_TOPIC_EXCEPTION;
     }
     return new MetadataResponseTopic()
@@ -105,7 +112,7 @@ public final class MetadataHandler implements ApiHandler {
             ? null
             : selectSoleLeader(metadata, session, topic);
     var description =
-        new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic));
+        new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic.id()));
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       int leaderId =
           (soleLeader == null ? metadata.getLeader(topic, partition) : soleLeader).nodeId();

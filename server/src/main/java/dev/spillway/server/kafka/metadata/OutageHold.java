@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.metadata;
 
+import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.wire.Request;
 import java.time.Duration;
@@ -40,6 +41,17 @@ public final class OutageHold {
     OptionalLong startNanos = outageStartNanos;
     return startNanos.isPresent()
         && System.nanoTime() - startNanos.getAsLong() >= MIN_OUTAGE.toNanos();
+  }
+
+  /**
+   * Returns whether a node that is not serving answers Metadata with what it last knew, instead of
+   * closing the connection. franz-go asks all nodes in turn, and takes a connection that closes at
+   * its first request for a missing SASL setting.
+   */
+  boolean allowsLastMetadata(Request request, ClusterMetadata metadata) {
+    ClientSession session = request.getSession();
+    return !metadata.view().membership().getLiveMembers().isEmpty()
+        && (session.getSoftwareName().equals("kgo") || (session.isLibrdkafka() && !isLongOutage()));
   }
 
   /** Completes when the response to {@code request} may be sent. */

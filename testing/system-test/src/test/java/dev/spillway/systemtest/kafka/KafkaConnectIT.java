@@ -1,5 +1,7 @@
 package dev.spillway.systemtest.kafka;
 
+import static dev.spillway.systemtest.kafka.KafkaPrograms.startBroker;
+import static dev.spillway.systemtest.kafka.KafkaPrograms.createJavaCommand;
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,7 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An Apache Kafka broker feeds a table through Kafka Connect and the example's connector. */
 class KafkaConnectIT {
-  private static final int SOURCE_PARTITION_COUNT = 12;
+  private static final int SOURCE_PARTITION_COUNT = KafkaPrograms.PARTITION_COUNT;
   private static final int EVENT_COUNT = 1_200;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -38,7 +40,7 @@ class KafkaConnectIT {
   @Test
   void mirrorsMorePartitionsThanTheTableHasAndRepeatsNothingAfterAStop() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             EventTable.defineCluster(directory)
                 .withNodes(1)
@@ -77,7 +79,7 @@ class KafkaConnectIT {
   @Test
   void copiedTombstoneDeletesItsRow() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             LocalCluster.builder(directory)
                 .withNodes(1)
@@ -107,7 +109,7 @@ class KafkaConnectIT {
   @Test
   void crashRepeatsNothing() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
@@ -131,7 +133,7 @@ class KafkaConnectIT {
   @Test
   void copiesAllOfATopicThatWasCreatedAgainDuringAStop() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster = EventTable.defineCluster(directory).withNodes(1).start();
         Admin admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + ports.getPort(0)))) {
       String broker = "127.0.0.1:" + ports.getPort(0);
@@ -154,7 +156,7 @@ class KafkaConnectIT {
   @Test
   void restoredTableGetsExactlyTheRecordsThatItHasLost() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1))) {
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1))) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       String backup = directory.resolve("backup").toString();
       sendEvents(broker, "kept");
@@ -191,7 +193,7 @@ class KafkaConnectIT {
   @Test
   void cleanStopRepeatsNothingWhileANodeIsPaused() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster = EventTable.defineCluster(directory).withNodes(3).start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
@@ -231,7 +233,7 @@ class KafkaConnectIT {
   @Test
   void backlogPassesASlowLink() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             EventTable.defineCluster(directory)
                 .withNodes(1)
@@ -262,33 +264,6 @@ class KafkaConnectIT {
         awaitEventCount(cluster, 200);
       }
     }
-  }
-
-  private ClientProcess startBroker(int port, int controllerPort) throws IOException {
-    String settings =
-        """
-        process.roles=broker,controller
-        node.id=1
-        listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
-        controller.listener.names=CONTROLLER
-        controller.quorum.voters=1@127.0.0.1:%2$d
-        log.dirs=%3$s/kafka
-        num.partitions=%4$d
-        transaction.state.log.replication.factor=1
-        transaction.state.log.min.isr=1
-        transaction.state.log.num.partitions=1
-        """
-            .formatted(port, controllerPort, directory, SOURCE_PARTITION_COUNT);
-    String file = writeFile("broker.properties", settings);
-    ClientProcess.run(
-        directory,
-        createJavaCommand(
-            "kafka.tools.StorageTool",
-            "format",
-            "--config=" + file,
-            "--cluster-id=" + Uuid.randomUuid()),
-        List.of());
-    return ClientProcess.start(directory, createJavaCommand("kafka.Kafka", file), List.of());
   }
 
   private List<String> configureConnect(String broker, LocalCluster cluster, int httpPort)
@@ -325,15 +300,6 @@ class KafkaConnectIT {
 
   private String writeFile(String name, String content) throws IOException {
     return Files.writeString(directory.resolve(name), content).toString();
-  }
-
-  private static List<String> createJavaCommand(String... arguments) {
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    List<String> command =
-        new ArrayList<>(List.of(java, "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"));
-    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    command.addAll(List.of(arguments));
-    return command;
   }
 
   private static void sendEvents(String broker, String run) {

@@ -1,5 +1,6 @@
 package dev.spillway.server.kafka.group;
 
+import dev.spillway.codec.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
@@ -14,13 +15,13 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
-class ConsumerGroupTest {
+class ClassicGroupTest {
   private static final int SESSION_TIMEOUT_MILLIS = 10_000;
   private static final int REBALANCE_TIMEOUT_MILLIS = 5_000;
 
   private long nowMillis;
   private final List<byte[]> savedStates = new ArrayList<>();
-  private ConsumerGroup group = createGroup();
+  private ClassicGroup group = createGroup();
 
   @Test
   void expiresAMemberAfterItsSessionTimeout() {
@@ -96,8 +97,8 @@ class ConsumerGroupTest {
   @Test
   void restoredGroupEqualsTheEncodedOne() {
     startStableGroup(createJoin("", "range").setGroupInstanceId("i"));
-    var restored = new ConsumerGroup(() -> nowMillis, _ -> {}, _ -> true);
-    restored.restoreState(new WireReader(group.encodeState()));
+    var restored = new ClassicGroup(() -> nowMillis, _ -> {}, _ -> true);
+    restored.restoreState(new WireReader(encodeState(group)));
     assertThat(restored.describe()).isEqualTo(group.describe());
   }
 
@@ -143,9 +144,9 @@ class ConsumerGroupTest {
     assertThat(savedStates).hasSize(1);
   }
 
-  private ConsumerGroup createGroup() {
-    return new ConsumerGroup(
-        () -> nowMillis, changed -> savedStates.add(changed.encodeState()), _ -> true);
+  private ClassicGroup createGroup() {
+    return new ClassicGroup(
+        () -> nowMillis, changed -> savedStates.add(encodeState(changed)), _ -> true);
   }
 
   /** The outage before the change is longer than any session. */
@@ -153,6 +154,12 @@ class ConsumerGroupTest {
     nowMillis += 2 * SESSION_TIMEOUT_MILLIS;
     group = createGroup();
     group.restoreState(new WireReader(savedStates.getLast()));
+  }
+
+  private static byte[] encodeState(ClassicGroup group) {
+    WireWriter writer = new WireWriter();
+    group.writeTo(writer);
+    return writer.toArray();
   }
 
   private void advanceClock(long millis) {
