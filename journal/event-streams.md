@@ -30,7 +30,4 @@ One node on 2 cores of a machine whose load average was 30 to 90, with the node 
 - **Wrong guess:** that small top-k windows wait behind the indexing of a large one. The bypass changed nothing beyond the noise, so it was removed.
 - With skewed keys (300,000 events/s), one run gave top-k 77/149 and filtered 73/115, against 40/67 for a lone subscriber.
 
-## Open gap
-
-Filtered subscribers of a very wide view get their row about 130 ms after top-k subscribers. The encoder's profile is 55% building the key index (one Jackson
-parser per row) and 37% decompressing and copying rows. The remedy is to read only the partition that holds the key, or to index the partitions in parallel. Neither is built.
+Filtered subscribers got their row about 130 ms after top-k subscribers. [Keyed subscribers](keyed-subscribers.md) replaced their index, and their threads while they are current.
