@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The configuration of the HTTP endpoint.
  *
  * @param tls null for plain HTTP
- * @param threadCount the size of the event loop group, and of each pool that encodes
+ * @param threadCount the event loops. They share the system calls of a window's broadcast, which
+ *     leaves a quarter of the cores to the node's other work
  * @param windowCacheBytes the encoded windows that subscribers share
  */
 public record HttpSettings(
@@ -28,7 +29,7 @@ public record HttpSettings(
         bindAddress,
         null,
         HttpLimits.DEFAULTS,
-        Math.clamp(runtime.availableProcessors() / 2, 2, 4),
+        Math.clamp(runtime.availableProcessors() * 3L / 4, 2, 16),
         Math.min(128L << 20, runtime.maxMemory() / 8),
         CorsPolicy.NO_ORIGIN);
   }

@@ -25,8 +25,9 @@ final class HttpThreads implements AutoCloseable {
 
   HttpThreads(int threadCount) {
     eventLoops = EventLoops.createGroup("http-io", threadCount);
-    ingestEncoders = createPool("http-ingest", threadCount);
-    recentWindowEncoders = createPool("http-windows", threadCount);
+    int encoderCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    ingestEncoders = createPool("http-ingest", encoderCount);
+    recentWindowEncoders = createPool("http-windows", encoderCount);
     backgroundEncoder = createPool("http-background", 1);
     sortThread = createPool("http-sort", 1);
   }
