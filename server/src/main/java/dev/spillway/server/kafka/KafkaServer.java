@@ -1,6 +1,5 @@
 package dev.spillway.server.kafka;
 
-import dev.spillway.server.kafka.group.ConsumerHeartbeatHandler;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.api.ClientSecurity;
@@ -8,6 +7,7 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.StallDetector;
 import dev.spillway.server.kafka.fetch.FetchHandler;
 import dev.spillway.server.kafka.fetch.ListOffsetsHandler;
+import dev.spillway.server.kafka.group.ConsumerHeartbeatHandler;
 import dev.spillway.server.kafka.group.GroupAdminHandler;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.group.MembershipHandler;
@@ -74,7 +74,8 @@ public final class KafkaServer implements AutoCloseable {
     coordinator = new GroupCoordinator(node, cache, eventLoops.next());
     var outageHold = new OutageHold(node, cache);
     var dispatcher = new ApiDispatcher(node::getCluster, outageHold::awaitService);
-    dispatcher.addRoute(ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache, outageHold)));
+    dispatcher.addRoute(
+        ApiKeys.METADATA, 12, new ConcurrencyLimiter(new MetadataHandler(cache, outageHold)));
     addDataRoutes(dispatcher, node, cache, throttle, limits, registry);
     addGroupRoutes(dispatcher, node, coordinator, cache);
     var sasl = new SaslHandler(security, tls != null);
@@ -166,7 +167,8 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(ApiKeys.SYNC_GROUP, 5, membership::syncGroup);
     dispatcher.addRoute(ApiKeys.HEARTBEAT, 4, membership::renewSession);
     dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
-    dispatcher.addRoute(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1, new ConsumerHeartbeatHandler(coordinator, cache));
+    dispatcher.addRoute(
+        ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1, new ConsumerHeartbeatHandler(coordinator, cache));
     dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 9, offsets::commitOffsets);
     dispatcher.addRoute(
         ApiKeys.OFFSET_FETCH,

@@ -294,11 +294,11 @@ final class FakeNode implements NodeService {
   }
 
   @Override
- public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
-throw new UnsupportedOperationException();
-}
+  public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
+    throw new UnsupportedOperationException();
+  }
 
-@Override
+  @Override
   public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
       int tableId, Set<Long> sourceIds) {
     throw new UnsupportedOperationException();

@@ -126,7 +126,10 @@ class ConsumerProtocolTest {
       assertThat(offsets.get().get(view).offset()).isEqualTo(2);
       assertThatThrownBy(
               () ->
-                  admin.describeTopics(List.of("mm2-offset-syncs.a.internal")).allTopicNames().get())
+                  admin
+                      .describeTopics(List.of("mm2-offset-syncs.a.internal"))
+                      .allTopicNames()
+                      .get())
           .hasCauseInstanceOf(InvalidTopicException.class);
     }
   }

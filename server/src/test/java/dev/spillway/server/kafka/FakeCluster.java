@@ -267,11 +267,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
- public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
-return completedFuture(appends.stream().filter(append -> append.batch().partition() == partition).count());
-}
+    public CompletableFuture<Long> getTableEndOffset(int tableId, int partition) {
+      return completedFuture(
+          appends.stream().filter(append -> append.batch().partition() == partition).count());
+    }
 
-@Override
+    @Override
     public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
         int tableId, Set<Long> sourceIds) {
       return completedFuture(sourcePositions);

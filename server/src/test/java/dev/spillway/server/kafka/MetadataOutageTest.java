@@ -1,7 +1,5 @@
 package dev.spillway.server.kafka;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
@@ -13,7 +11,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class MetadataOutageTest {
@@ -21,7 +20,8 @@ class MetadataOutageTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"librdkafka", "kgo"})
-  void nodeWithoutASequencerAnswersMetadataOnTheSameConnection(String softwareName) throws IOException {
+  void nodeWithoutASequencerAnswersMetadataOnTheSameConnection(String softwareName)
+      throws IOException {
     cluster.startNode(0);
     cluster.isolatedNodeIds.add(0);
     try (var client = new RawClient(cluster.getPort(0))) {

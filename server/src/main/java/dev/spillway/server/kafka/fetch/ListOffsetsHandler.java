@@ -1,12 +1,13 @@
 package dev.spillway.server.kafka.fetch;
 
-import dev.spillway.server.kafka.metadata.Topic;
 import static java.util.Objects.requireNonNull;
+
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.TimedOffset;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
+import dev.spillway.server.kafka.metadata.Topic;
 import dev.spillway.server.kafka.wire.ApiHandler;
 import dev.spillway.server.kafka.wire.Request;
 import java.util.ArrayList;
@@ -72,7 +73,9 @@ public final class ListOffsetsHandler implements ApiHandler {
           entry.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
         } else {
           lookups.add(
-              (isTable ? findTableOffset(requireNonNull(table), index, partition.timestamp()) : findOffset(access.streamId(), index, partition.timestamp()))
+              (isTable
+                      ? findTableOffset(requireNonNull(table), index, partition.timestamp())
+                      : findOffset(access.streamId(), index, partition.timestamp()))
                   .thenApply(
                       found ->
                           entry.setOffset(found.offset()).setTimestamp(found.timestampMillis()))
@@ -86,7 +89,8 @@ public final class ListOffsetsHandler implements ApiHandler {
   }
 
   /** A table has no record to read, as if each were deleted when it commits. */
-  private CompletableFuture<TimedOffset> findTableOffset(Topic table, int partition, long timestamp) {
+  private CompletableFuture<TimedOffset> findTableOffset(
+      Topic table, int partition, long timestamp) {
     return node.getTableEndOffset(table.id(), partition)
         .thenApply(endOffset -> new TimedOffset(timestamp >= 0 ? UNKNOWN : endOffset, UNKNOWN));
   }

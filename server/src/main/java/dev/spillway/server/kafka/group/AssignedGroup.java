@@ -32,11 +32,11 @@ import org.jspecify.annotations.Nullable;
  * The members of a group that use the consumer protocol (KIP-848), in which the coordinator assigns
  * the partitions. Single-threaded.
  *
- * <p>A partition is granted to at most one member. Each change of the members or their subscriptions
- * gives new targets, and each heartbeat moves its member toward its own. For example, B joins while
- * A has partitions 0 and 1. B gets an empty assignment, and A's next response omits 1. A commits its
- * offset and reports that it owns only 0, which ends the grant and raises A's epoch. B's next
- * response has 1. A response is sent only once the grants in it are stored.
+ * <p>A partition is granted to at most one member. Each change of the members or their
+ * subscriptions gives new targets, and each heartbeat moves its member toward its own. For example,
+ * B joins while A has partitions 0 and 1. B gets an empty assignment, and A's next response omits
+ * 1. A commits its offset and reports that it owns only 0, which ends the grant and raises A's
+ * epoch. B's next response has 1. A response is sent only once the grants in it are stored.
  */
 final class AssignedGroup {
   /** Kafka's default. In this protocol a client cannot choose it. */
@@ -128,7 +128,8 @@ final class AssignedGroup {
       throw Errors.UNKNOWN_MEMBER_ID.exception();
     }
     if (member.isAway
-        || body.memberEpoch() > member.epoch || body.memberEpoch() < member.previousEpoch) {
+        || body.memberEpoch() > member.epoch
+        || body.memberEpoch() < member.previousEpoch) {
       throw Errors.FENCED_MEMBER_EPOCH.exception();
     }
     return member;
@@ -193,7 +194,7 @@ final class AssignedGroup {
   }
 
   private void revokePartitions(AssignedMember member, Heartbeat heartbeat) {
- Set<StreamPartition> owned = heartbeat.owned();
+    Set<StreamPartition> owned = heartbeat.owned();
     if (member.revoking.isEmpty()) {
       member.revocationStartMillis = clockMillis.getAsLong();
     }
@@ -216,7 +217,8 @@ final class AssignedGroup {
   private void grantPartitions(AssignedMember member) {
     Set<StreamPartition> available = new HashSet<>(member.target);
     available.removeAll(member.grantEpochs.keySet());
-    for (AssignedMember other : available.isEmpty() ? List.<AssignedMember>of() : members.values()) {
+    for (AssignedMember other :
+        available.isEmpty() ? List.<AssignedMember>of() : members.values()) {
       available.removeAll(other.grantEpochs.keySet());
     }
     available.forEach(partition -> member.grantEpochs.put(partition, member.epoch));

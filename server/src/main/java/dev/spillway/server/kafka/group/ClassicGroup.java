@@ -1,10 +1,10 @@
 package dev.spillway.server.kafka.group;
 
-import dev.spillway.server.kafka.metadata.Topic;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.server.kafka.metadata.Topic;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,8 +57,8 @@ final class ClassicGroup {
   private boolean hasUnsavedChange;
 
   /**
-   * {@code saveState} runs whenever a successor of this coordinator needs a new {@link
-   * #writeTo}. {@code tryReserveBytes} must grant each growth of {@link #computeByteCount}.
+   * {@code saveState} runs whenever a successor of this coordinator needs a new {@link #writeTo}.
+   * {@code tryReserveBytes} must grant each growth of {@link #computeByteCount}.
    */
   ClassicGroup(
       LongSupplier clockMillis, Consumer<ClassicGroup> saveState, LongPredicate tryReserveBytes) {
@@ -267,8 +267,8 @@ final class ClassicGroup {
   }
 
   /**
-   * Restores the result of {@link #writeTo}. Time without a coordinator counts toward no
-   * session timeout.
+   * Restores the result of {@link #writeTo}. Time without a coordinator counts toward no session
+   * timeout.
    */
   void restoreState(WireReader reader) {
     reader.readVersion("consumer group", FORMAT_VERSION);
@@ -294,7 +294,8 @@ final class ClassicGroup {
         || request.sessionTimeoutMs() > MAX_SESSION_TIMEOUT_MILLIS) {
       return Errors.INVALID_SESSION_TIMEOUT;
     }
-    if (memberId.isEmpty() && members.size() + issuedMemberIds.size() >= ConsumerGroup.MAX_MEMBER_COUNT) {
+    if (memberId.isEmpty()
+        && members.size() + issuedMemberIds.size() >= ConsumerGroup.MAX_MEMBER_COUNT) {
       return Errors.GROUP_MAX_SIZE_REACHED;
     }
     if (!memberId.isEmpty()

@@ -113,8 +113,7 @@ public final class ConsumerHeartbeatHandler implements ApiHandler {
             topic ->
                 topic.partitions().stream()
                     .map(
-                        index ->
-                            new StreamPartition(ClusterMetadata.toId(topic.topicId()), index)))
+                        index -> new StreamPartition(ClusterMetadata.toId(topic.topicId()), index)))
         .collect(toSet());
   }
 

@@ -1,15 +1,15 @@
 package dev.spillway.server.kafka.group;
 
-import java.util.Locale;
-import org.apache.kafka.common.GroupType;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
@@ -61,7 +61,9 @@ public final class GroupAdminHandler {
   public CompletableFuture<DescribeGroupsResponseData> describeGroups(Request request) {
     List<String> groupIds = request.parseBody(DescribeGroupsRequestData::new).groups();
     Request.checkEntryCount(groupIds.size());
-    return mapGroups(groupIds, id -> describeGroup(request.getSession(), id).thenApply(TypedGroup::description))
+    return mapGroups(
+            groupIds,
+            id -> describeGroup(request.getSession(), id).thenApply(TypedGroup::description))
         .thenApply(new DescribeGroupsResponseData()::setGroups);
   }
 
@@ -89,7 +91,8 @@ public final class GroupAdminHandler {
         (group, _) ->
             completedFuture(
                 new TypedGroup(
-                    group.describe(coordinator.getMetadata()).setGroupId(groupId), group.getType())),
+                    group.describe(coordinator.getMetadata()).setGroupId(groupId),
+                    group.getType())),
         error ->
             new TypedGroup(
                 new DescribedGroup().setGroupId(groupId).setErrorCode(error.code()),
@@ -115,7 +118,7 @@ public final class GroupAdminHandler {
   }
 
   private static ListedGroup toListedGroup(TypedGroup typed) {
- DescribedGroup group = typed.description;
+    DescribedGroup group = typed.description;
     return new ListedGroup()
         .setGroupId(group.groupId())
         .setProtocolType(group.protocolType())

@@ -1,6 +1,5 @@
 package dev.spillway.server.kafka.group;
 
-import java.util.concurrent.Executor;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireReader;
@@ -20,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -100,8 +100,8 @@ public final class GroupCoordinator implements AutoCloseable {
   }
 
   ClusterMetadata getMetadata() {
- return cache.getMetadata();
-}
+    return cache.getMetadata();
+  }
 
   GroupStore getStore() {
     return store;

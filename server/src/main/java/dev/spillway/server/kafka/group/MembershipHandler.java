@@ -69,10 +69,13 @@ public final class MembershipHandler {
         body.groupId(),
         (group, _) ->
             group.getAssigned().hasGrants()
-                ? completedFuture(ClassicGroup.createJoinError(Errors.INCONSISTENT_GROUP_PROTOCOL, body.memberId()))
-                : group.getClassic()
-                .join(body, request.getClientId(), host, memberIdRequired)
-                .thenCompose(response -> commitStaticMember(group, body, response)),
+                ? completedFuture(
+                    ClassicGroup.createJoinError(
+                        Errors.INCONSISTENT_GROUP_PROTOCOL, body.memberId()))
+                : group
+                    .getClassic()
+                    .join(body, request.getClientId(), host, memberIdRequired)
+                    .thenCompose(response -> commitStaticMember(group, body, response)),
         error -> ClassicGroup.createJoinError(error, body.memberId()));
   }
 
@@ -112,7 +115,7 @@ public final class MembershipHandler {
               ClassicGroup classic = group.getClassic();
               classic.checkAssignments(cache.getMetadata().topics());
               return completedFuture(
-                    classic.heartbeat(body.memberId(), body.groupInstanceId(), body.generationId()));
+                  classic.heartbeat(body.memberId(), body.groupInstanceId(), body.generationId()));
             },
             error -> error)
         .thenApply(error -> new HeartbeatResponseData().setErrorCode(error.code()));
@@ -140,7 +143,8 @@ public final class MembershipHandler {
               new MemberResponse()
                   .setMemberId(member.memberId())
                   .setGroupInstanceId(member.groupInstanceId())
-                  .setErrorCode(group.removeMember(member.memberId(), member.groupInstanceId()).code()));
+                  .setErrorCode(
+                      group.removeMember(member.memberId(), member.groupInstanceId()).code()));
     }
     return response;
   }

@@ -187,8 +187,7 @@ public final class OffsetHandler {
       OffsetCommitRequestData body,
       Map<StreamPartition, CommittedOffset> offsets,
       Map<Integer, ConsumedTopic> topicsById) {
-    Errors error =
-        group.validateCommit(body, offsets.keySet());
+    Errors error = group.validateCommit(body, offsets.keySet());
     if (error != Errors.NONE || offsets.isEmpty()) {
       return completedFuture(error);
     }

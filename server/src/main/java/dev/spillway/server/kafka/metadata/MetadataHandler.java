@@ -112,7 +112,9 @@ public final class MetadataHandler implements ApiHandler {
             ? null
             : selectSoleLeader(metadata, session, topic);
     var description =
-        new MetadataResponseTopic().setName(topic.name()).setTopicId(metadata.getTopicId(topic.id()));
+        new MetadataResponseTopic()
+            .setName(topic.name())
+            .setTopicId(metadata.getTopicId(topic.id()));
     for (int partition = 0; partition < topic.partitionCount(); partition++) {
       int leaderId =
           (soleLeader == null ? metadata.getLeader(topic, partition) : soleLeader).nodeId();

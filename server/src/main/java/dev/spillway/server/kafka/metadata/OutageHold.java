@@ -1,7 +1,7 @@
 package dev.spillway.server.kafka.metadata;
 
-import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
 import java.time.Duration;
 import java.util.OptionalLong;

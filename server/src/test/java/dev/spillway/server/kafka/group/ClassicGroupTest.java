@@ -1,9 +1,9 @@
 package dev.spillway.server.kafka.group;
 
-import dev.spillway.codec.WireWriter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

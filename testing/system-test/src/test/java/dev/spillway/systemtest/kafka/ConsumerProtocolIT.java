@@ -123,7 +123,8 @@ class ConsumerProtocolIT {
 
   private void addConsumer(String brokers) {
     consumers.add(
-        EventTable.createConsumer(brokers, Map.of("group.id", GROUP, "group.protocol", "consumer")));
+        EventTable.createConsumer(
+            brokers, Map.of("group.id", GROUP, "group.protocol", "consumer")));
     consumers.getLast().subscribe(List.of(VIEW));
   }
 

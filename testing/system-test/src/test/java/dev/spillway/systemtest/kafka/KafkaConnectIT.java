@@ -1,9 +1,9 @@
 package dev.spillway.systemtest.kafka;
 
-import static dev.spillway.systemtest.kafka.KafkaPrograms.startBroker;
-import static dev.spillway.systemtest.kafka.KafkaPrograms.createJavaCommand;
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
+import static dev.spillway.systemtest.kafka.KafkaPrograms.createJavaCommand;
+import static dev.spillway.systemtest.kafka.KafkaPrograms.startBroker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -18,13 +18,11 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;

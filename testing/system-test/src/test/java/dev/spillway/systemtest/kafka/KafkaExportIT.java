@@ -1,6 +1,5 @@
 package dev.spillway.systemtest.kafka;
 
-import java.util.concurrent.locks.LockSupport;
 import static dev.spillway.systemtest.kafka.EventTable.TABLE;
 import static dev.spillway.systemtest.kafka.EventTable.VIEW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
