@@ -32,6 +32,12 @@ public final class NodeHealth {
   /** Each such excess over the limit costs a step, and a recovery must stay this far below it. */
   private static final int STALL_PERCENT_PER_STEP = 2;
 
+  /**
+   * A smaller excess must last longer in proportion. A node with 15% steal time has such peaks for
+   * a second, and the others would pay more for its work than it costs.
+   */
+  private static final double CERTAIN_STALL_EXCESS = 8;
+
   /** In this time the producers follow a step, and the age of the input shows its effect. */
   private static final long INPUT_STEP_MILLIS = 1_000;
 
@@ -80,7 +86,9 @@ public final class NodeHealth {
     boolean isAnswerLate = sample.roundTripMillis() > limits.roundTripMillis();
     boolean isInputLate =
         sample.inputDelayMillis() > limits.inputDelayMillis() || (isAnswerLate && areTimersLate);
-    boolean lacksCapacity = capacity.record(areTimersLate || isInputLate, elapsedMillis);
+    double weight =
+        isInputLate ? 1 : Math.clamp((stallExcess - maxStallExcess) / CERTAIN_STALL_EXCESS, 0, 1);
+    boolean lacksCapacity = capacity.record(weight, elapsedMillis);
     boolean isRoundTripLong = roundTrip.record(isAnswerLate && !areTimersLate, elapsedMillis);
 
     long limit = isRoundTripLong ? 0 : Member.WARM_STEP;
@@ -100,7 +108,7 @@ public final class NodeHealth {
     long stallPercent = isRoundTripLong ? 100 : sample.stallPercent();
     peakStallPercent =
         Math.max(
-            isSlow ? (double) stallPercent : 0,
+            (double) stallPercent,
             peakStallPercent * Math.exp(-elapsedMillis / PEAK_MEMORY_MILLIS));
   }
 
@@ -119,10 +127,7 @@ public final class NodeHealth {
     return maxStep;
   }
 
-  /**
-   * Returns the highest stall percentage with which the node was slow, decayed by its age. A slow
-   * link counts as 100.
-   */
+  /** Returns the highest stall percentage, decayed by its age. A slow link counts as 100. */
   public int getPeakStallPercent() {
     return (int) peakStallPercent;
   }

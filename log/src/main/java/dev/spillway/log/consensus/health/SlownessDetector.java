@@ -35,7 +35,13 @@ public final class SlownessDetector {
 
   /** Notes the last {@code elapsedMillis}, and returns whether the node is slow and an outlier. */
   public boolean record(boolean isOutlier, long elapsedMillis) {
-    double changeMillis = isOutlier ? elapsedMillis : -(double) elapsedMillis / DRAIN_DIVISOR;
+    return record(isOutlier ? 1 : 0, elapsedMillis);
+  }
+
+  /** As above, for an outlier whose time counts with {@code weight}, up to 1. Others have 0. */
+  boolean record(double weight, long elapsedMillis) {
+    boolean isOutlier = weight > 0;
+    double changeMillis = elapsedMillis * (isOutlier ? weight : -1.0 / DRAIN_DIVISOR);
     levelMillis = Math.clamp(levelMillis + changeMillis, 0, 2.0 * thresholdMillis);
     isSlow = levelMillis >= thresholdMillis || (isSlow && levelMillis > 0);
     return isSlow && isOutlier;

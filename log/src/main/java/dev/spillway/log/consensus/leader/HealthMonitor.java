@@ -29,7 +29,16 @@ import java.util.Optional;
  * all their work, slow or not. See journal/leadership.md.
  */
 final class HealthMonitor {
-  private static final long STEP_SECONDS = 4;
+  /** The time between the steps of a node whose JVM is cold. Others get one step per second. */
+  private static final long COLD_STEP_SECONDS = 4;
+
+  /** An incarnation counts as cold for this long. */
+  private static final long COLD_MILLIS = 30_000;
+
+  /**
+   * After a failure, the others drain a backlog for this long, which makes some of them look slow.
+   */
+  private static final long CATCH_UP_MILLIS = 2_000;
 
   /** Work returns at this offset in a second, when the previous window is normally published. */
   private static final long STEP_OFFSET_MILLIS = 600;
@@ -56,6 +65,8 @@ final class HealthMonitor {
   private long second;
   private long eventCount;
   private boolean isLoadHigh = true;
+  private long responsiveCount;
+  private long catchUpMillis;
 
   /**
    * A node without all its work at the start of the term must prove its health to this leader too.
@@ -72,6 +83,7 @@ final class HealthMonitor {
     }
     second = getSecond(state.getTimeMillis());
     eventCount = state.getEventCount();
+    responsiveCount = state.getMembership().getResponsiveMembers().size();
     for (Member member : state.getMembership().getLiveMembers()) {
       trackersByIncarnation.put(member.incarnation(), createTracker(member, !member.isWarm()));
     }
@@ -84,8 +96,9 @@ final class HealthMonitor {
     boolean isStepDue = advanceSecond(state, clusterTimeMillis);
     // Moving work from a slow node would lower a capacity that is already exhausted.
     boolean isOverloaded =
-        state.getNodes().getReports().stream()
-            .anyMatch(report -> report.findOverloadReason().isPresent());
+        trackFailures(membership, elapsedMillis)
+            || state.getNodes().getReports().stream()
+                .anyMatch(report -> report.findOverloadReason().isPresent());
 
     List<SetRampStep> changes = new ArrayList<>();
     List<Member> candidates = new ArrayList<>();
@@ -126,6 +139,15 @@ final class HealthMonitor {
     if (step != member.rampStep()) {
       changes.add(new SetRampStep(member.incarnation(), step));
     }
+  }
+
+  /** Returns whether the nodes are draining the backlog of a failure under high load. */
+  private boolean trackFailures(Membership membership, long elapsedMillis) {
+    long previousCount = responsiveCount;
+    responsiveCount = membership.getResponsiveMembers().size();
+    catchUpMillis =
+        responsiveCount < previousCount ? CATCH_UP_MILLIS : catchUpMillis - elapsedMillis;
+    return catchUpMillis > 0 && isLoadHigh;
   }
 
   private void measure(Membership membership, long elapsedMillis) {
@@ -193,7 +215,8 @@ final class HealthMonitor {
     if (second < tracker.nextStepSecond) {
       return step;
     }
-    tracker.nextStepSecond = second + STEP_SECONDS;
+    boolean isCold = replica.getState().getTimeMillis() - member.sinceMillis() < COLD_MILLIS;
+    tracker.nextStepSecond = second + (isCold ? COLD_STEP_SECONDS : 1);
     return step + 1;
   }
 
