@@ -135,12 +135,12 @@ public final class Dataflow {
    * changes of the catalog do not delay it. Both are for the main loop only.
    */
   public BooleanSupplier createWarmUpCondition() {
-    warmUp.includeCatalog(log.getState().getCatalog());
+    warmUp.includeCatalog(log.getState().getWindows().getScanCatalog());
     return warmUp.createFinishCondition();
   }
 
   private boolean isWarmedUp() {
-    warmUp.includeCatalog(log.getState().getCatalog());
+    warmUp.includeCatalog(log.getState().getWindows().getScanCatalog());
     return warmUp.isFinished();
   }
 
@@ -207,7 +207,7 @@ public final class Dataflow {
   }
 
   private void runMaintenance() {
-    warmUp.includeCatalog(log.getState().getCatalog());
+    warmUp.includeCatalog(log.getState().getWindows().getScanCatalog());
     if (admission.getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS) {
       warmUp.cancel();
     }

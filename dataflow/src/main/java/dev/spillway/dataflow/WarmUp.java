@@ -5,6 +5,7 @@ import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PatternSize;
@@ -179,6 +180,10 @@ final class WarmUp {
       // The first contribution inserts every key, and the second finds every key.
       merger.add(rows);
       merger.add(rows);
+      if (Collector.isCollector(view)) {
+        merger.finishSteps().encodeAll();
+        continue;
+      }
       if (view.window().hasRunningState()) {
         merger = runSteps(view, merger, rows);
       }

@@ -27,6 +27,7 @@ public final class Combiner {
     OutputState state;
     long deadLetterCount;
     long deadLetterDigest;
+    final EventTimes.Builder eventTimes = new EventTimes.Builder();
 
     Totals(OutputState state) {
       this.state = state;
@@ -71,6 +72,7 @@ public final class Combiner {
       }
       totals.deadLetterCount += section.deadLetterCount();
       totals.deadLetterDigest += section.deadLetterDigest();
+      totals.eventTimes.addAll(section.eventTimes());
     }
     recordCount += Partials.readRecordCount(partial);
   }
@@ -104,6 +106,7 @@ public final class Combiner {
   public ByteBuffer[] split(int outputId, KeyGroups keyGroups) {
     Totals totals = getTotals(outputId);
     ByteBuffer[] parts = totals.state.split(keyGroups);
+    EventTimes eventTimes = totals.eventTimes.build();
     for (int keyGroup = 0; keyGroup < parts.length; keyGroup++) {
       parts[keyGroup] =
           new EncodedState(
@@ -112,7 +115,8 @@ public final class Combiner {
                   totals.deadLetterCount,
                   totals.deadLetterDigest,
                   0,
-                  parts[keyGroup])
+                  parts[keyGroup],
+                  keyGroup == 0 ? eventTimes : EventTimes.NONE)
               .encode();
     }
     return parts;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
  * @param deadLetterDigest identifies the records that failed in this view only; 0 if none did. Two
  *     computations of the same records differ in it if a UDF failed in only one of them
  * @param omittedGroupCount for candidates, the omitted groups that {@code state} does not list
+ * @param eventTimes empty unless the output is that of a collector
  */
 record EncodedState(
     int outputId,
@@ -19,31 +20,57 @@ record EncodedState(
     long deadLetterCount,
     long deadLetterDigest,
     long omittedGroupCount,
-    ByteBuffer state) {
+    ByteBuffer state,
+    EventTimes eventTimes) {
   /** Covers this record, the states' encodings and the distribution hash. Panes store all three. */
   static final int FORMAT_VERSION = 2;
 
+  /** The version of a state whose {@link #eventTimes} follow it. */
+  private static final int EVENT_TIME_VERSION = 3;
+
   private static final int MAX_HEADER_BYTES = 64;
 
+  EncodedState(
+      int outputId,
+      long recordCount,
+      long deadLetterCount,
+      long deadLetterDigest,
+      long omittedGroupCount,
+      ByteBuffer state) {
+    this(
+        outputId,
+        recordCount,
+        deadLetterCount,
+        deadLetterDigest,
+        omittedGroupCount,
+        state,
+        EventTimes.NONE);
+  }
+
   void writeTo(WireWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeSignedVarLong(outputId).writeVarLong(recordCount);
+    writer.writeByte(eventTimes.isEmpty() ? FORMAT_VERSION : EVENT_TIME_VERSION);
+    writer.writeSignedVarLong(outputId).writeVarLong(recordCount);
     writer.writeVarLong(deadLetterCount).writeVarLong(deadLetterDigest);
     writer.writeVarLong(omittedGroupCount).writeBytes(state);
+    if (!eventTimes.isEmpty()) {
+      eventTimes.writeTo(writer);
+    }
   }
 
   static EncodedState readFrom(WireReader reader) {
-    reader.readVersion("aggregate state", FORMAT_VERSION);
+    int version = reader.readVersion("aggregate state", FORMAT_VERSION, EVENT_TIME_VERSION);
     return new EncodedState(
         (int) reader.readSignedVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readBuffer());
+        reader.readBuffer(),
+        version == EVENT_TIME_VERSION ? EventTimes.readFrom(reader) : EventTimes.NONE);
   }
 
   int getMaxEncodedBytes() {
-    return MAX_HEADER_BYTES + state.remaining();
+    return MAX_HEADER_BYTES + state.remaining() + eventTimes.getMaxEncodedBytes();
   }
 
   ByteBuffer encode() {

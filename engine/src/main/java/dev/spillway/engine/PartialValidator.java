@@ -34,6 +34,17 @@ public final class PartialValidator {
       }
     }
     sections.forEach(section -> validateDeadLetters(section, recordCount));
+    sections.forEach(
+        section -> section.eventTimes().steps().forEach(step -> validateStep(step, recordCount)));
+  }
+
+  private static void validateStep(EventTimes.StepCount step, long recordCount) {
+    if (step.startMillis() < 0
+        || step.deadLetterCount() < 0
+        || step.deadLetterCount() > step.recordCount()
+        || step.recordCount() > recordCount) {
+      throw new FormatException("a partial of %d records has %s".formatted(recordCount, step));
+    }
   }
 
   private static void validateDeadLetters(EncodedState section, long recordCount) {

@@ -25,6 +25,13 @@ public final class Partials {
     return readSections(partial).stream().anyMatch(section -> section.deadLetterCount() > 0);
   }
 
+  /** Returns the {@link EventTimes#greatestMillis} of the partial's records. */
+  public static long readGreatestEventMillis(ByteBuffer partial) {
+    return readSections(partial).stream()
+        .mapToLong(section -> section.eventTimes().greatestMillis())
+        .reduce(0, Math::max);
+  }
+
   static ByteBuffer encode(long recordCount, List<EncodedState> sections) {
     int capacity = 32;
     for (EncodedState section : sections) {

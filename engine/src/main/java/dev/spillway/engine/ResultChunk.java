@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /**
  * Consecutive rows of one window and result group.
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
  *     sum of {@code record_count} over the whole result
  * @param deadLetterDigest identifies the records that failed in this view only; 0 if none did
  * @param partition that of all its rows, if the result is split by a {@code Partitioning}
+ * @param steps present for a chunk of a collector
  */
 public record ResultChunk(
     int index,
@@ -22,4 +24,5 @@ public record ResultChunk(
     long recordCount,
     long deadLetterCount,
     long deadLetterDigest,
-    int partition) {}
+    int partition,
+    Optional<StepBlocks.Summary> steps) {}

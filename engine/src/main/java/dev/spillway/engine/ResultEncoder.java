@@ -3,6 +3,7 @@ package dev.spillway.engine;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** Encodes one result or pane on demand, so that only its table and one chunk are in memory. */
 public final class ResultEncoder {
@@ -17,7 +18,16 @@ public final class ResultEncoder {
     Piece encodeNext(int targetBytes);
   }
 
-  record Piece(ByteBuffer bytes, int rowCount, boolean isLast, int partition) {}
+  record Piece(
+      ByteBuffer bytes,
+      int rowCount,
+      boolean isLast,
+      int partition,
+      Optional<StepBlocks.Summary> steps) {
+    Piece(ByteBuffer bytes, int rowCount, boolean isLast, int partition) {
+      this(bytes, rowCount, isLast, partition, Optional.empty());
+    }
+  }
 
   ResultEncoder(Content content, long recordCount, long deadLetterCount, long deadLetterDigest) {
     this.content = content;
@@ -46,7 +56,8 @@ public final class ResultEncoder {
         recordCount,
         deadLetterCount,
         deadLetterDigest,
-        piece.partition);
+        piece.partition,
+        piece.steps);
   }
 
   /** Returns all rows as one chunk. Only for results that are known to be small. */

@@ -12,6 +12,7 @@ import dev.spillway.engine.expression.JoinedTables;
 import dev.spillway.engine.json.ChangeDecoder;
 import dev.spillway.engine.json.JsonDecoder;
 import dev.spillway.engine.mirror.MirrorSource;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.EpochUnit;
@@ -70,6 +71,10 @@ public final class TaskExecutor {
   private final ColumnReader[] columnReaderByView;
   private final RecordAggregator[] views;
   private final @Nullable RowStreamEncoder[] rowEncoders;
+
+  /** By view index. Only a collector has one. */
+  private final @Nullable StepAssigner[] assigners;
+
   private final int literalBytes;
   private final long vectorCount;
   private final int vectorCapacity;
@@ -127,12 +132,16 @@ public final class TaskExecutor {
     rowLimit = (int) Math.clamp(MAX_COMPUTED_BYTES / rowBytes, 1, usableCapacity);
     views = new RecordAggregator[plan.views().size()];
     rowEncoders = new RowStreamEncoder[views.length];
+    assigners = new StepAssigner[views.length];
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
       columnReaderByView[index] =
           Objects.requireNonNull(readerByColumnCount.get(plan.getColumnCount(view)));
       ExpressionCompiler compiler = columnReaderByView[index].compiler;
       rowEncoders[index] = view.isRowStream() ? new RowStreamEncoder(view) : null;
+      if (Collector.isCollector(view)) {
+        assigners[index] = new StepAssigner(plan.table(), view, compiler, vectorCapacity);
+      }
       views[index] =
           view.unnest().isPresent()
               ? new UnnestAggregator(view, compiler, textByRow.length, rowLimit, rowEncoders[index])
@@ -257,6 +266,11 @@ public final class TaskExecutor {
     arena.setSize(literalBytes);
     rereadNanos = 0;
     oversizedViewIds = List.of();
+    for (StepAssigner assigner : assigners) {
+      if (assigner != null) {
+        assigner.startTask(ranges.isEmpty() ? 0 : ranges.getFirst().watermarkMillis());
+      }
+    }
     for (int end = 0; end < ranges.size() && !isDiscarded(output); ) {
       int start = end;
       do {
@@ -270,7 +284,9 @@ public final class TaskExecutor {
     aggregateRows(ranges, output, literalBytes);
     arena.shrink(literalBytes + MAX_IDLE_ARENA_BYTES);
     ByteBuffer partial =
-        isDiscarded(output) ? ByteBuffer.allocate(0) : output.encodePartial(recordCount);
+        isDiscarded(output)
+            ? ByteBuffer.allocate(0)
+            : output.encodePartial(recordCount, finishSteps(recordCount));
     if (!partial.hasRemaining() && !getProgress().isAborted()) {
       oversizedViewIds = output.listLargestViewIds(poisonReasons.keySet());
     }
@@ -284,6 +300,16 @@ public final class TaskExecutor {
         encoder.reset(ranges);
       }
     }
+  }
+
+  private EventTimes[] finishSteps(long recordCount) {
+    EventTimes[] eventTimesByView = new EventTimes[assigners.length];
+    for (int index = 0; index < assigners.length; index++) {
+      StepAssigner assigner = assigners[index];
+      eventTimesByView[index] =
+          assigner == null ? EventTimes.NONE : assigner.finishTask(recordCount);
+    }
+    return eventTimesByView;
   }
 
   private boolean isDiscarded(TaskOutput output) {
@@ -445,7 +471,11 @@ public final class TaskExecutor {
     getProgress().startView(viewId);
     ColumnReader columnReader = columnReaderByView[viewIndex];
     Selection rows = columnReader.rows;
-    RowFailures failures = views[viewIndex].aggregate(rows, output.getTables(), viewIndex);
+    StepAssigner assigner = assigners[viewIndex];
+    Selection selected =
+        assigner == null ? rows : assigner.selectRows(rows, ranges, rangeIndexByRow);
+    RowFailures failures = views[viewIndex].aggregate(selected, output.getTables(), viewIndex);
+    failures = assigner == null ? failures : assigner.countRows(failures);
     for (int row = 0; row < rowCount && (!failures.isEmpty() || rows.count < rowCount); row++) {
       String invalidReason = columnReader.getReason(row);
       String reason = invalidReason == null ? failures.getReason(row) : invalidReason;

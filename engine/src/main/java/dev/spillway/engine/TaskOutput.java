@@ -141,7 +141,7 @@ final class TaskOutput {
   }
 
   /** Returns an empty buffer if the sections exceed their limits. */
-  ByteBuffer encodePartial(long recordCount) {
+  ByteBuffer encodePartial(long recordCount, EventTimes[] eventTimesByView) {
     List<EncodedState> sections = new ArrayList<>();
     DeadLetterSection table = getSection(ALL_VIEWS);
     List<EncodedState> deadLetterSections = new ArrayList<>();
@@ -154,7 +154,14 @@ final class TaskOutput {
       long deadLetterCount = table.recordCount + (own == null ? 0 : own.recordCount);
       long digest = own == null ? 0 : own.digest;
       sections.add(
-          new EncodedState(viewId, recordCount, deadLetterCount, digest, 0, encodeSection(index)));
+          new EncodedState(
+              viewId,
+              recordCount,
+              deadLetterCount,
+              digest,
+              0,
+              encodeSection(index),
+              eventTimesByView[index]));
       groupBytes += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
         deadLetterSections.add(own.encode(-viewId, recordCount));

@@ -80,6 +80,7 @@ public final class WindowMerger {
 
   private final int maxRowBytes;
   private final JoinedRows joinedRows = new JoinedRows();
+  private final EventTimes.Builder eventTimes = new EventTimes.Builder();
   private long recordCount;
   private long deadLetterCount;
   private long deadLetterDigest;
@@ -119,6 +120,7 @@ public final class WindowMerger {
     state.merge(contribution.state());
     addCounts(contribution.recordCount(), contribution.deadLetterCount());
     deadLetterDigest += contribution.deadLetterDigest();
+    eventTimes.addAll(contribution.eventTimes());
   }
 
   /** Moves the state out of memory. The sizes then count only what is added later. */
@@ -354,6 +356,11 @@ public final class WindowMerger {
     Iterator<SortedRuns.Range> ranges =
         readRanges(range -> range.table().sortGroups(range.groups()));
     return createEncoder(RowChunk.encodeRanges(outputId, ranges, keepsDeletions));
+  }
+
+  /** Ends the merge of a collector, as the content of {@link StepBlocks}. */
+  public ResultEncoder finishSteps() {
+    return createEncoder(StepBlocks.encodeRanges(readRanges(_ -> {}), eventTimes.build()));
   }
 
   /** Returns the runs, which must hold all groups. */

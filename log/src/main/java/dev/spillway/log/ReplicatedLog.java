@@ -1,5 +1,6 @@
 package dev.spillway.log;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.backup.SnapshotExchange;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
@@ -140,7 +141,11 @@ public final class ReplicatedLog {
 
   /** Reads the Raft log on the calling thread, which may be any, and then joins the cluster. */
   public void start() throws IOException {
-    addListener(new PublicationTimer(environment.clock(), stages));
+    addListener(
+        new PublicationTimer(
+            environment.clock(),
+            stages,
+            id -> getState().getWindows().findEventSteps(new OutputId.Rows(id)).isEmpty()));
     consensus.start();
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);

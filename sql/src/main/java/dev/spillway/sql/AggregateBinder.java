@@ -50,10 +50,13 @@ public final class AggregateBinder {
       Set.of(SqlKind.FILTER, SqlKind.IGNORE_NULLS, SqlKind.RESPECT_NULLS);
 
   private final ExpressionBinder recordBinder;
+  private final Expression time;
   private final boolean hasUnnest;
   private final List<Aggregate> aggregates = new ArrayList<>();
 
-  AggregateBinder(ExpressionBinder recordBinder, boolean hasUnnest) {
+  /** {@code time} is the window's time column. */
+  AggregateBinder(ExpressionBinder recordBinder, Expression time, boolean hasUnnest) {
+    this.time = time;
     this.recordBinder = recordBinder;
     this.hasUnnest = hasUnnest;
   }
@@ -196,8 +199,7 @@ public final class AggregateBinder {
   /** Returns a tuple that ends with {@code value}, and whose order is that of the view's rows. */
   private Expression addPosition(Expression value) {
     List<Expression> fields =
-        new ArrayList<>(
-            List.of(Variable.ARRIVAL_TIME, Variable.RECORD_PARTITION, Variable.RECORD_OFFSET));
+        new ArrayList<>(List.of(time, Variable.RECORD_PARTITION, Variable.RECORD_OFFSET));
     if (hasUnnest) {
       // The one row of a record without elements has no ordinal.
       fields.add(

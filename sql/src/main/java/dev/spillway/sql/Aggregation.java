@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Window;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The GROUP BY of a view. It collects the aggregates as the clauses above it are bound. */
 final class Aggregation {
   private final ExpressionBinder recordBinder;
+  private final TableDefinition table;
   private final Window window;
   private final List<Expression> keys = new ArrayList<>();
   private final AggregateBinder aggregateBinder;
@@ -27,12 +29,14 @@ final class Aggregation {
   /** {@code groupExpressions} may include the window bounds, which are not keys. */
   Aggregation(
       ExpressionBinder recordBinder,
+      TableDefinition table,
       Window window,
       List<Expression> groupExpressions,
       boolean hasUnnest) {
     this.recordBinder = recordBinder;
+    this.table = table;
     this.window = window;
-    aggregateBinder = new AggregateBinder(recordBinder, hasUnnest);
+    aggregateBinder = new AggregateBinder(recordBinder, WindowBinder.getTime(window), hasUnnest);
     groupExpressions.stream().filter(Expressions::dependsOnRecord).distinct().forEach(keys::add);
   }
 
@@ -80,7 +84,7 @@ final class Aggregation {
     }
     Expression bound = WindowBinder.findWindowProperty(node);
     if (bound != null) {
-      if (!WindowBinder.bindGroupWindow((SqlCall) node, recordBinder).equals(window)) {
+      if (!WindowBinder.bindGroupWindow((SqlCall) node, table, recordBinder).equals(window)) {
         throw new SqlException(node, "the arguments differ from those of the window in GROUP BY");
       }
       return bound;

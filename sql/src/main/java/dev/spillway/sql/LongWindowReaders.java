@@ -23,7 +23,9 @@ public final class LongWindowReaders {
     List<ViewDefinition> longViews =
         after.views().stream()
             .filter(
-                view -> view.window().hasRunningState() && usedTableIds.contains(view.tableId()))
+                view ->
+                    (view.window().hasRunningState() || view.window().isLong())
+                        && usedTableIds.contains(view.tableId()))
             .toList();
     if (!before.views().containsAll(longViews)) {
       PlanningBudget.runCheck(() -> checkViews(before, after, longViews));

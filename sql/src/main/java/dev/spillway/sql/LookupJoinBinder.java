@@ -99,6 +99,11 @@ final class LookupJoinBinder {
         || join.getConditionType() != JoinConditionType.ON) {
       throw new SqlException(join, "expected [LEFT] " + SYNTAX);
     }
+    if (view.hasAggregation() && view.hasEventTimeWindow()) {
+      throw new SqlException(
+          snapshot.getPeriod(),
+          "window_time is an event time here, and a join cannot be AS OF an event time; join before the aggregate, AS OF a column declared AS PROCTIME()");
+    }
     Expression time = binders.apply(input).bindValue(snapshot.getPeriod());
     if (!view.hasAggregation() && time != Expression.Variable.ARRIVAL_TIME) {
       throw new SqlException(

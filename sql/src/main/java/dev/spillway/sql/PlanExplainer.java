@@ -1,6 +1,7 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
@@ -13,6 +14,7 @@ import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.stage.Stage;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.engine.stage.StageInput;
@@ -55,6 +57,13 @@ final class PlanExplainer {
                 .formatted(view.name(), table.name(), view.windowMillis())
             : "View %s: %s over %s\n"
                 .formatted(view.name(), WindowBinder.describeWindow(view.window()), table.name()));
+    if (view.window().isByEventTime()) {
+      WatermarkDefinition watermark = table.watermark().orElseThrow();
+      text.append(
+          "Event time %s: the watermark is %d ms behind it, and follows the arrival time after %d ms without input\n"
+              .formatted(
+                  watermark.columnName(), watermark.delayMillis(), watermark.idleTimeoutMillis()));
+    }
     for (NamedExpression output : view.outputs()) {
       text.append("  %s %s\n".formatted(output.name(), output.expression().type()));
     }
@@ -69,15 +78,29 @@ final class PlanExplainer {
     addPartialOperators();
     addMergeOperators();
     text.append("\nStages\n");
+    if (view.window().isByEventTime()) {
+      ViewDefinition collector = Collector.createFirst(view);
+      addStages(
+          "of each %d ms of arrival time".formatted(collector.windowMillis()),
+          StageGraph.forWindow(collector));
+    }
     if (view.window().hasRunningState()) {
-      addStages("of each pane, which is at most a second of a step", StageGraph.forPane(view));
+      addStages(
+          view.window().isByEventTime()
+              ? "of each step's pane, once the watermark has passed it"
+              : "of each pane, which is at most a second of a step",
+          StageGraph.forPane(view));
       addStages("of each step, beside the commit of its last pane", StageGraph.forWindow(view));
       addStages("in the background", StageGraph.forCompaction(view));
     } else {
       if (StageGraph.hasPanes(view)) {
         addStages("of each second before a window's last", StageGraph.forPane(view));
       }
-      addStages("of each window", StageGraph.forWindow(view));
+      addStages(
+          view.window().isByEventTime()
+              ? "of each window, once the watermark has passed it"
+              : "of each window",
+          StageGraph.forWindow(view));
     }
     PlanningBudget.retainNodes(text.length() / SizeLimit.CHARACTERS_PER_NODE);
     return text.toString();
@@ -92,6 +115,13 @@ final class PlanExplainer {
                 index -> new ColumnReference(table.columns().get(index).type(), index))
             .toList();
     addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
+    view.window()
+        .eventTime()
+        .ifPresent(
+            time ->
+                addOperator(
+                    "AssignStep",
+                    printer.print(time) + "; a late, NULL or far future time is a dead letter"));
     Lookup.collect(view.listRecordExpressions())
         .forEach(lookup -> addLookup(lookup, "the arrival time"));
     view.unnest()
@@ -221,6 +251,7 @@ final class PlanExplainer {
                   case StageInput.Panes() -> "panes";
                   case StageInput.State() -> "running state and the step's last pane";
                   case StageInput.Segments() -> "committed panes";
+                  case StageInput.Collected() -> "the collector's groups of the step";
                   case StageInput.Upstream(int index) -> graph.stages().get(index).getName();
                 })
         .collect(Collectors.joining(" and "));

@@ -322,7 +322,10 @@ final class QueryBinder {
     // After an error, any valid window lets the other clauses be checked.
     Window window =
         errors
-            .tryGet(() -> WindowBinder.bindWindow(function.operands(), createBinder(input)))
+            .tryGet(
+                () ->
+                    WindowBinder.bindWindow(
+                        function.operands(), input.view().getTable(), createBinder(input)))
             .orElse(Window.tumble(1000));
     input.view().addWindow(call, window);
     List<NamedExpression> fields = new ArrayList<>(input.scope().listFields());
@@ -425,7 +428,7 @@ final class QueryBinder {
         throw new SqlException(
             item, "GROUP BY does not take a column number; repeat the expression");
       } else if (WindowBinder.isGroupWindow(item)) {
-        view.addWindow(item, WindowBinder.bindGroupWindow((SqlCall) item, binder));
+        view.addWindow(item, WindowBinder.bindGroupWindow((SqlCall) item, view.getTable(), binder));
         expressions.add(Variable.WINDOW_START);
       } else if (item.getKind() == SqlKind.ROW) {
         ((SqlCall) item).getOperandList().forEach(key -> expressions.add(keyBinder.bindValue(key)));

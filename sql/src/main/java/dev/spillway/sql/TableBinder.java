@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.WatermarkDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +18,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCollectionTypeNameSpec;
@@ -29,6 +29,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlTypeNameSpec;
 import org.apache.flink.sql.parser.ddl.SqlTableColumn;
 import org.apache.flink.sql.parser.ddl.SqlTableOption;
+import org.apache.flink.sql.parser.ddl.SqlWatermark;
 import org.apache.flink.sql.parser.ddl.position.SqlTableColumnPosition;
 import org.apache.flink.sql.parser.ddl.table.SqlAlterTable;
 import org.apache.flink.sql.parser.ddl.table.SqlAlterTableAdd;
@@ -68,6 +69,8 @@ final class TableBinder {
           List.of("true", "false"),
           "debezium-json.timestamp-format.standard",
           List.of("sql", "iso-8601"),
+          "scan.watermark.emit.strategy",
+          List.of("on-periodic", "on-event"),
           "json.fail-on-missing-field",
           List.of("false"),
           "json.ignore-parse-errors",
@@ -84,6 +87,7 @@ final class TableBinder {
   private boolean isAtLeastOnce;
   private EpochUnit epochUnit = EpochUnit.AUTO;
   private Optional<PrimaryKey> primaryKey = Optional.empty();
+  private Optional<WatermarkDefinition> watermark = Optional.empty();
 
   TableBinder(Catalog catalog, UserFunctions userFunctions, ScriptErrors errors) {
     this.errors = errors;
@@ -95,6 +99,7 @@ final class TableBinder {
     checkClauses(statement);
     bindColumns(name, statement, statement.getColumnList());
     errors.tryRun(() -> primaryKey = KeyedTables.bindPrimaryKey(statement, columns));
+    statement.getWatermark().ifPresent(clause -> bindWatermark(name, clause));
     applyOptions(statement);
     return new TableDefinition(
         catalog.nextId(),
@@ -104,7 +109,8 @@ final class TableBinder {
         epochUnit,
         columns,
         computedColumns,
-        primaryKey);
+        primaryKey,
+        watermark);
   }
 
   /** Existing columns keep their indexes, so the views of {@code table} stay valid. */
@@ -117,11 +123,13 @@ final class TableBinder {
     isAtLeastOnce = table.atLeastOnce();
     epochUnit = table.epochUnit();
     primaryKey = table.primaryKey();
+    watermark = table.watermark();
     switch (statement) {
       case SqlAlterTableAdd add -> {
         List<SqlTableColumn> declarations = listAddedColumns(add);
         declarations.removeIf(declaration -> isIdempotent && hasColumn(table, declaration));
         bindColumns(table.name(), add, declarations);
+        add.getWatermark().ifPresent(clause -> addWatermark(table, clause, isIdempotent));
       }
       case SqlAlterTableOptions set when set.getPartitionSpec() == null -> applyOptions(set);
       default ->
@@ -138,7 +146,43 @@ final class TableBinder {
         epochUnit,
         columns,
         computedColumns,
-        primaryKey);
+        primaryKey,
+        watermark);
+  }
+
+  private void bindWatermark(String tableName, SqlWatermark clause) {
+    errors.tryDefine(
+        WatermarkBinder.DEFINITION_NAME,
+        () -> {
+          if (primaryKey.isPresent()) {
+            throw new SqlException(
+                clause,
+                "a table with a PRIMARY KEY has no windows, and a join is AS OF the arrival time; remove the WATERMARK");
+          }
+          Scope scope = Scope.of(tableName, columns, computedColumns);
+          watermark =
+              Optional.of(
+                  WatermarkBinder.bindWatermark(
+                      clause, new ExpressionBinder(catalog, userFunctions, scope)));
+        });
+  }
+
+  private void addWatermark(TableDefinition table, SqlWatermark clause, boolean isIdempotent) {
+    bindWatermark(table.name(), clause);
+    table
+        .watermark()
+        .ifPresent(
+            existing -> {
+              watermark =
+                  watermark.map(added -> added.withIdleTimeout(existing.idleTimeoutMillis()));
+              if (!isIdempotent || !watermark.equals(table.watermark())) {
+                throw new SqlException(
+                    clause,
+                    "table "
+                        + table.name()
+                        + " has a WATERMARK; change it with CREATE OR REPLACE TABLE");
+              }
+            });
   }
 
   private boolean hasColumn(TableDefinition table, SqlTableColumn declaration) {
@@ -160,8 +204,8 @@ final class TableBinder {
   }
 
   private static List<SqlTableColumn> listAddedColumns(SqlAlterTableAdd statement) {
-    if (statement.getWatermark().isPresent() || !statement.getConstraints().isEmpty()) {
-      throw new SqlException(statement, "ALTER TABLE cannot add WATERMARK, PRIMARY KEY or UNIQUE");
+    if (!statement.getConstraints().isEmpty()) {
+      throw new SqlException(statement, "ALTER TABLE cannot add PRIMARY KEY or UNIQUE");
     }
     List<SqlTableColumn> declarations = new ArrayList<>();
     for (SqlNode node : statement.getColumnPositions()) {
@@ -213,12 +257,6 @@ final class TableBinder {
     if (statement.getClass() != SqlCreateTable.class || statement.getColumnList().isEmpty()) {
       throw new SqlException(
           statement, "CREATE TABLE needs a column list; LIKE and AS are not supported");
-    }
-    if (statement.getWatermark().isPresent()) {
-      errors.add(
-          new SqlException(
-              statement.getWatermark().get(),
-              "WATERMARK is not supported: windows use the arrival time; declare a column AS PROCTIME()"));
     }
 
     if (!statement.getPartitionKeyList().isEmpty() || statement.getDistribution() != null) {
@@ -357,7 +395,9 @@ final class TableBinder {
     for (SqlTableOption option : declarations) {
       String key = getOptionKey(option);
       List<String> allowedValues = OPTION_VALUES.getOrDefault(key, IGNORED_OPTION_VALUES.get(key));
-      if (allowedValues == null) {
+      if (key.equals(WatermarkDefinition.IDLE_TIMEOUT_OPTION)) {
+        errors.tryRun(() -> applyIdleTimeout(option));
+      } else if (allowedValues == null) {
         unknownOptions.add(option);
       } else {
         errors.tryRun(() -> addOption(options, option, allowedValues));
@@ -367,6 +407,16 @@ final class TableBinder {
       errors.add(createUnknownOptionsError(unknownOptions));
     }
     return options;
+  }
+
+  private void applyIdleTimeout(SqlTableOption option) {
+    long millis = WatermarkBinder.bindIdleTimeout(option);
+    if (watermark.isEmpty()) {
+      throw new SqlException(
+              option.getKey(), "option '" + option.getKeyString() + "' needs a WATERMARK")
+          .withUnknownName(WatermarkBinder.DEFINITION_NAME);
+    }
+    watermark = Optional.of(watermark.get().withIdleTimeout(millis));
   }
 
   /** The options of a Flink connector have one cause, so they are one error. */
@@ -380,7 +430,11 @@ final class TableBinder {
                 keys.contains("'connector'")
                     ? "remove the connector: producers write to the table's own Kafka topic, a view needs no sink table, and "
                     : "",
-                new TreeSet<>(OPTION_VALUES.keySet())));
+                Stream.concat(
+                        OPTION_VALUES.keySet().stream(),
+                        Stream.of(WatermarkDefinition.IDLE_TIMEOUT_OPTION))
+                    .sorted()
+                    .toList()));
   }
 
   private static void addOption(

@@ -38,6 +38,14 @@ final class ViewBuilder {
     this.table = table;
   }
 
+  TableDefinition getTable() {
+    return table;
+  }
+
+  boolean hasEventTimeWindow() {
+    return window != null && window.isByEventTime();
+  }
+
   boolean hasAggregation() {
     return aggregation != null;
   }
@@ -81,7 +89,7 @@ final class ViewBuilder {
           source, "an aggregation needs a window: select FROM " + WindowBinder.SYNTAX);
     }
     WindowBinder.checkBounds(source, "GROUP BY", window, groupExpressions);
-    aggregation = new Aggregation(recordBinder, window, groupExpressions, unnest != null);
+    aggregation = new Aggregation(recordBinder, table, window, groupExpressions, unnest != null);
     return aggregation;
   }
 
@@ -141,7 +149,7 @@ final class ViewBuilder {
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
     ViewDefinition narrowed = JoinedColumns.narrowLookups(view);
-    return view.window().hasRunningState()
+    return view.window().hasRunningState() || view.window().isByEventTime()
         ? AggregateOrder.sortAggregates(table, narrowed)
         : narrowed;
   }
@@ -181,7 +189,10 @@ final class ViewBuilder {
     }
   }
 
-  /** Before aggregation the runtime knows only the arrival time, from which the bounds follow. */
+  /**
+   * Before aggregation the runtime knows only the window's time column, from which the bounds
+   * follow.
+   */
   private Expression toRecordExpression(Expression expression) {
     return window == null
         ? expression

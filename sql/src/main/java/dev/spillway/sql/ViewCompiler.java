@@ -145,6 +145,7 @@ record ViewCompiler(UserFunctions userFunctions) {
         table.epochUnit(),
         columns,
         computedColumns,
-        table.primaryKey());
+        table.primaryKey(),
+        table.watermark());
   }
 }

@@ -2,6 +2,8 @@ package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.plan.Window;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlKind;
@@ -98,7 +101,7 @@ final class WindowBinder {
   }
 
   /** Binds {@code GROUP BY TUMBLE(time, size)}, {@code HOP(time, slide, size)} or a property. */
-  static Window bindGroupWindow(SqlCall call, ExpressionBinder binder) {
+  static Window bindGroupWindow(SqlCall call, TableDefinition table, ExpressionBinder binder) {
     Window.Kind kind = getKind(call, getFunctionName(call).replaceFirst("_.*", ""));
     if (kind == Window.Kind.CUMULATE) {
       throw new SqlException(
@@ -110,16 +113,12 @@ final class WindowBinder {
     SqlNode offset = call.operandCount() > sizeIndex + 1 ? call.operand(sizeIndex + 1) : null;
     return bindWindow(
         new Operands(kind, call.operand(0), call.operand(1), call.operand(sizeIndex), offset),
+        table,
         binder);
   }
 
-  static Window bindWindow(Operands operands, ExpressionBinder binder) {
-    if (binder.bindValue(operands.timeColumn()) != Variable.ARRIVAL_TIME) {
-      throw new SqlException(
-          operands.timeColumn(),
-          "windows use the arrival time, so %s must be a column declared AS PROCTIME()"
-              .formatted(operands.timeColumn()));
-    }
+  static Window bindWindow(Operands operands, TableDefinition table, ExpressionBinder binder) {
+    Optional<Expression> eventTime = bindEventTime(operands.timeColumn(), table, binder);
     String stepName = getStepName(operands.kind());
     long stepMillis = bindLength(operands.step(), stepName);
     long sizeMillis = bindLength(operands.size(), "size");
@@ -134,7 +133,37 @@ final class WindowBinder {
                   sizeMillis < stepMillis ? "; the " + stepName + " comes before the size" : ""));
     }
     long offsetMillis = operands.offset() == null ? 0 : bindOffset(operands.offset());
-    return new Window(operands.kind(), sizeMillis, stepMillis, offsetMillis);
+    return new Window(operands.kind(), sizeMillis, stepMillis, offsetMillis)
+        .withEventTime(eventTime);
+  }
+
+  /** Returns nothing for the arrival time. */
+  private static Optional<Expression> bindEventTime(
+      SqlNode column, TableDefinition table, ExpressionBinder binder) {
+    Expression time = binder.bindValue(column);
+    if (time == Variable.ARRIVAL_TIME) {
+      return Optional.empty();
+    }
+    if (table.watermark().map(WatermarkDefinition::time).equals(Optional.of(time))) {
+      return Optional.of(time);
+    }
+    throw new SqlException(
+            column,
+            "%s must be a column declared AS PROCTIME(), or the table's event time; %s"
+                .formatted(
+                    column,
+                    table
+                        .watermark()
+                        .map(watermark -> "that is " + watermark.columnName())
+                        .orElse(
+                            "declare that with WATERMARK FOR %1$s AS %1$s - INTERVAL '2' SECOND"
+                                .formatted(column))))
+        .withUnknownName(WatermarkBinder.DEFINITION_NAME);
+  }
+
+  /** Returns the record expression of the time that {@code window} divides. */
+  static Expression getTime(Window window) {
+    return window.eventTime().orElse(Variable.ARRIVAL_TIME);
   }
 
   /** Throws unless the {@code expressions} of a GROUP BY or PARTITION BY separate the windows. */
@@ -147,7 +176,7 @@ final class WindowBinder {
     }
   }
 
-  /** Replaces the window bounds in a record expression with functions of the arrival time. */
+  /** Replaces the window bounds in a record expression with functions of the window's time. */
   static Expression inlineBounds(SqlNode source, Window window, Expression expression) {
     return Expressions.replaceLeaves(
         expression,
@@ -165,8 +194,7 @@ final class WindowBinder {
           Expression start =
               shiftTime(
                   TimeFunctions.floor(
-                      shiftTime(Variable.ARRIVAL_TIME, -window.offsetMillis()),
-                      window.sizeMillis()),
+                      shiftTime(getTime(window), -window.offsetMillis()), window.sizeMillis()),
                   window.offsetMillis());
           return leaf == Variable.WINDOW_START ? start : shiftTime(start, window.sizeMillis());
         });

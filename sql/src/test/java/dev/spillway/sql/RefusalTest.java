@@ -142,7 +142,15 @@ class RefusalTest {
       CREATE TABLE t (^a MULTISET<INT>) --> is not supported
       CREATE TABLE t (^a MAP<INT, INT>) --> the keys of a MAP must be STRING
       CREATE TABLE t (^a DECIMAL(39, 2)) --> a precision from 1 to 38
-      CREATE TABLE t (a TIMESTAMP(3), ^WATERMARK FOR a AS a) --> WATERMARK is not supported
+      CREATE TABLE t (a BIGINT, WATERMARK FOR ^a AS a) --> is BIGINT, expected TIMESTAMP
+      CREATE TABLE t (a TIMESTAMP(3), WATERMARK FOR ^b AS a) --> unknown column b
+      CREATE TABLE t (a TIMESTAMP(3), b TIMESTAMP(3), WATERMARK FOR a AS ^b) --> expected WATERMARK FOR a AS a - INTERVAL
+      CREATE TABLE t (a TIMESTAMP(3), WATERMARK FOR a AS ^SOURCE_WATERMARK()) --> expected WATERMARK FOR a AS a - INTERVAL
+      CREATE TABLE t (a TIMESTAMP(3), WATERMARK FOR a AS ^a + INTERVAL '1' SECOND) --> it must be from 0 to 1 day
+      CREATE TABLE t (a INT, p AS PROCTIME(), WATERMARK FOR ^p AS p) --> needs no WATERMARK
+      CREATE TABLE t (a TIMESTAMP(3), k INT PRIMARY KEY NOT ENFORCED, ^WATERMARK FOR a AS a) --> remove the WATERMARK
+      CREATE TABLE t (a TIMESTAMP(3), WATERMARK FOR a AS a) WITH ('scan.watermark.idle-timeout' = ^'soon') --> expected a duration
+      CREATE TABLE t (a TIMESTAMP(3)) WITH (^'scan.watermark.idle-timeout' = '5s') --> needs a WATERMARK
       CREATE TABLE t (a INT, UNIQUE (^a) NOT ENFORCED) --> UNIQUE is not supported
       CREATE TABLE t (a INT, PRIMARY KEY (^b) NOT ENFORCED) --> unknown column b
       CREATE TABLE t (a DOUBLE, PRIMARY KEY (^a) NOT ENFORCED) --> cannot be in a PRIMARY KEY

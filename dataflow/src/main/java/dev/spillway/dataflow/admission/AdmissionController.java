@@ -10,6 +10,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.BatchDescriptor;
+import dev.spillway.log.state.EventSteps;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PendingInterval;
@@ -111,7 +112,7 @@ public final class AdmissionController implements Admission {
     Map<Integer, Long> lagMillisByViewId = new HashMap<>();
     for (StateLog view : state.getWindows().getStateLogs()) {
       view.findStepFrom(0)
-          .map(step -> Math.max(0, state.getTimeMillis() - step.endMillis()))
+          .map(step -> Math.max(0, view.getClockMillis(state.getTimeMillis()) - step.endMillis()))
           .ifPresent(lagMillis -> lagMillisByViewId.put(view.getViewId(), lagMillis));
     }
     return lagMillisByViewId;
@@ -214,6 +215,12 @@ public final class AdmissionController implements Admission {
         endMillisByTableId.merge(
             interval.getWindow().tableId(), interval.getCloseMillis(), Math::min);
       }
+    }
+    // Only the first closed steps of event time have intervals.
+    for (EventSteps steps : log.getState().getWindows().getEventSteps()) {
+      steps
+          .findOldestCloseMillis()
+          .ifPresent(millis -> endMillisByTableId.merge(steps.getTableId(), millis, Math::min));
     }
     return endMillisByTableId;
   }

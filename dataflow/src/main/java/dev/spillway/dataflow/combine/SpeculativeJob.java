@@ -4,6 +4,7 @@ import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.Partials;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
@@ -25,8 +26,7 @@ final class SpeculativeJob implements JobListener {
   private static final int MAX_PARTIAL_BYTES = 4 << 20;
 
   private final TablePlan plan;
-  private final long recordCount;
-  private final long versionMillis;
+  private final InputChunk chunk;
   private final Job job;
   private final List<ByteBuffer> partials = new ArrayList<>();
   private @Nullable Consumer<Optional<List<ByteBuffer>>> callback;
@@ -36,8 +36,7 @@ final class SpeculativeJob implements JobListener {
 
   SpeculativeJob(JobRunner runner, TablePlan plan, long deadlineMillis, InputChunk chunk) {
     this.plan = plan;
-    recordCount = chunk.recordCount();
-    versionMillis = Lookup.getRecordVersionMillis(chunk.arrivalMillis());
+    this.chunk = chunk;
     job = runner.openJob(plan, deadlineMillis, this);
     job.addChunk(chunk);
     job.close();
@@ -47,10 +46,19 @@ final class SpeculativeJob implements JobListener {
    * Returns whether all of the batches have committed, under the same views and joined versions.
    */
   boolean matches(TablePlan committedPlan, InputChunk committedChunk) {
-    return committedChunk.recordCount() == recordCount
+    return committedChunk.recordCount() == chunk.recordCount()
         && committedPlan.equals(plan)
-        && (Lookup.getRecordVersionMillis(committedChunk.arrivalMillis()) == versionMillis
+        && hasSameSteps(committedChunk)
+        && (Lookup.getRecordVersionMillis(committedChunk.arrivalMillis())
+                == Lookup.getRecordVersionMillis(chunk.arrivalMillis())
             || !Projection.occursIn(plan));
+  }
+
+  /** The job has rejected no event, and a later arrival time would not either. */
+  private boolean hasSameSteps(InputChunk committedChunk) {
+    return plan.views().stream().noneMatch(Collector::isCollector)
+        || (committedChunk.watermarkMillis() == chunk.watermarkMillis()
+            && committedChunk.arrivalMillis() >= chunk.arrivalMillis());
   }
 
   /** Calls {@code consumer} once, possibly at once, with all partials or, on failure, with none. */

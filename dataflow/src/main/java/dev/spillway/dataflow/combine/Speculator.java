@@ -73,7 +73,8 @@ final class Speculator {
     if (!tableBatches.isEmpty()) {
       metrics.startedSpeculations.inc();
       InputChunk chunk =
-          InputChunk.create(chunkId, Math.max(nowMillis, slice.startMillis()), tableBatches);
+          InputChunk.create(chunkId, Math.max(nowMillis, slice.startMillis()), tableBatches)
+              .withWatermark(slice.getWatermarkMillis());
       jobs.put(
           new TableChunkId(slice.tableId(), chunkId),
           new SpeculativeJob(runner, slice.plan(), slice.endMillis(), chunk));
@@ -102,7 +103,8 @@ final class Speculator {
   }
 
   private static boolean isDue(Window window, Slice slice, long remainingMillis) {
-    return window.isStepBoundary(slice.endMillis())
+    return window.assignment().isEmpty()
+        && window.isStepBoundary(slice.endMillis())
         && remainingMillis
             <= Math.clamp(window.stepMillis() / STEP_DIVISOR, MIN_LEAD_MILLIS, MAX_LEAD_MILLIS);
   }

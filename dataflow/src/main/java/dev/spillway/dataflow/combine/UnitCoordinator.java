@@ -81,7 +81,14 @@ public final class UnitCoordinator {
     Speculator speculator = new Speculator(runner, context.metrics());
     dependencies =
         new UnitJob.Dependencies(
-            context, runner, outbox, speculator, maxKeyCount, new HashMap<>(), this::divideJob);
+            context,
+            runner,
+            outbox,
+            speculator,
+            new EventTimeReporter(context),
+            maxKeyCount,
+            new HashMap<>(),
+            this::divideJob);
     scans = new ScanPlanner(context.clock(), context.mirrors());
   }
 

@@ -106,6 +106,7 @@ final class UnitJob implements JobListener {
       JobRunner runner,
       Outbox outbox,
       Speculator speculator,
+      EventTimeReporter eventTimes,
       long maxKeyCount,
       Map<Integer, Long> lastPartialMillisByTableId,
       Consumer<UnitJob> oversizeListener) {}
@@ -283,6 +284,7 @@ final class UnitJob implements JobListener {
     hasPartials = true;
     dependencies.lastPartialMillisByTableId.put(slice.tableId(), context.getMonotonicMillis());
     hasDeadLetters |= Partials.hasDeadLetters(partial);
+    dependencies.eventTimes.addPartial(scan.plan(), partial);
     tableWork.submitRows(partial, isClosed && endsWindow, table::addPartial);
   }
 

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** One node's work on one key group of a {@link Compaction}. Main loop only. */
 final class CompactionTask implements SegmentReader.Listener {
@@ -116,6 +117,7 @@ final class CompactionTask implements SegmentReader.Listener {
         compaction.getRecordCount(),
         compaction.getInputs().stream().mapToLong(StateSegment::deadLetterCount).sum(),
         0,
-        0);
+        0,
+        Optional.empty());
   }
 }

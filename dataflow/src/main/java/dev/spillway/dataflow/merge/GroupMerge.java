@@ -94,6 +94,9 @@ final class GroupMerge {
                   trace = paneTrace.orElse(trace);
                   finishIfCovered();
                 });
+        case StageInput.Collected() ->
+            new CollectedInput(
+                context, stage, target.group(), table, GroupMerge.this::finishIfCovered);
         case StageInput.Segments() ->
             throw new IllegalArgumentException("only a Compactor merges " + target);
         case StageInput.Upstream(int index) ->
@@ -331,8 +334,10 @@ final class GroupMerge {
   void addMemoryUsage(MemoryUsage usage) {
     long rowBytes = table.getIsolatedRowBytes() + input.ledger.getStagedBytes();
     usage.addMemory(getTableId(), rowBytes, rowBytes, false);
-    // Refusing input cannot stop a closed window from growing.
-    usage.addKeyCount(getTableId(), isClosed ? 0 : table.getKeyCount());
+    // Refusing input cannot stop a closed window from growing, and would keep a step of event time
+    // open.
+    boolean isLimited = !isClosed && interval.getCloseMillis() != Long.MAX_VALUE;
+    usage.addKeyCount(getTableId(), isLimited ? table.getKeyCount() : 0);
   }
 
   /** Returns whether the merge must run again, because its forwarded output is lost. */

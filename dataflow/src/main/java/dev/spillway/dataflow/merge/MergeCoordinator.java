@@ -14,6 +14,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.stage.Stage;
+import dev.spillway.log.state.EventSteps;
 import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
@@ -87,6 +88,7 @@ public final class MergeCoordinator {
       int generation,
       long closedSliceCount,
       long paneCount,
+      long collectedMillis,
       boolean isClosed) {}
 
   public MergeCoordinator(
@@ -178,6 +180,12 @@ public final class MergeCoordinator {
               interval.getGeneration(),
               interval.getSlices().stream().filter(Slice::isClosed).count(),
               interval.getPanes().stream().filter(PendingInterval::isComplete).count(),
+              context
+                  .getState()
+                  .getWindows()
+                  .findEventSteps(interval.outputId())
+                  .map(EventSteps::getCollectedMillis)
+                  .orElse(0L),
               interval.isClosed(timeMillis));
       progressByInterval.put(interval, progress);
       if (isNewMembership || !progress.equals(previous.get(interval))) {

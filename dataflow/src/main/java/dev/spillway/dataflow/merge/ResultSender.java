@@ -149,7 +149,8 @@ final class ResultSender {
             chunk.deadLetterCount(),
             chunk.deadLetterDigest(),
             target.generation(),
-            chunk.partition());
+            chunk.partition(),
+            chunk.steps());
     int byteCount = chunk.batches().remaining();
     quota.recordChunk(
         result.getWindow().tableId(), target.outputId(), result.getWindow().getName(), byteCount);

@@ -30,7 +30,7 @@ record LogClusterView(ReplicatedLog log) implements ClusterView {
 
   @Override
   public Catalog getCatalog() {
-    return log.getState().getCatalog();
+    return log.getState().getWindows().getScanCatalog();
   }
 
   @Override

@@ -64,7 +64,8 @@ record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord, int re
               batch.recordCount(),
               startRecord,
               endRecord - startRecord,
-              poisonReasons));
+              poisonReasons,
+              chunk.chunk.watermarkMillis()));
     }
   }
 }

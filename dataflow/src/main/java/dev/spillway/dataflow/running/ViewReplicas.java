@@ -32,9 +32,7 @@ final class ViewReplicas {
           Comparator.comparingInt(VirtualGroupRange::first)
               .thenComparingInt(VirtualGroupRange::end));
 
-  /**
-   * The sequencer's time at which each replica that is not assigned to this node was last needed.
-   */
+  /** The view's time at which each replica that is not assigned to this node was last needed. */
   private final Map<VirtualGroupRange, Long> lastUseMillisByRange = new HashMap<>();
 
   private @Nullable StatePlacement appliedPlacement;
@@ -67,7 +65,7 @@ final class ViewReplicas {
   StateReplica getOrCreateReplica(KeyGroups keyGroups, int group) {
     VirtualGroupRange range = keyGroups.getRange(group);
     if (!replicas.containsKey(range) || lastUseMillisByRange.containsKey(range)) {
-      lastUseMillisByRange.put(range, context.getState().getTimeMillis());
+      lastUseMillisByRange.put(range, getClockMillis());
     }
     return replicas.computeIfAbsent(range, _ -> factory.createReplica(log, keyGroups, group));
   }
@@ -104,22 +102,24 @@ final class ViewReplicas {
         }
       }
     }
-    replicas
-        .keySet()
-        .forEach(
-            range -> lastUseMillisByRange.putIfAbsent(range, context.getState().getTimeMillis()));
+    replicas.keySet().forEach(range -> lastUseMillisByRange.putIfAbsent(range, getClockMillis()));
     lastUseMillisByRange.keySet().removeAll(assigned);
   }
 
   /** Closes the replicas that no step needs, and reports those that are loaded. */
   void runMaintenance() {
     // A step keeps the placement that it had at the start of its closing pane.
-    long firstEndMillis = log.findStepFrom(0).map(step -> step.endMillis()).orElse(Long.MAX_VALUE);
+    long firstClosingMillis =
+        log.findStepFrom(0)
+            .map(
+                step ->
+                    step.endMillis()
+                        - Math.max(
+                            StageGraph.PANE_MILLIS, StageGraph.getPaneMillis(step.view().window())))
+            .orElse(Long.MAX_VALUE);
     for (StateReplica replica : List.copyOf(replicas.values())) {
       Long lastUseMillis = lastUseMillisByRange.get(replica.getRange());
-      if (lastUseMillis != null
-          && firstEndMillis > lastUseMillis + StageGraph.PANE_MILLIS
-          && !replica.hasRequests()) {
+      if (lastUseMillis != null && firstClosingMillis > lastUseMillis && !replica.hasRequests()) {
         replica.close();
         replicas.remove(replica.getRange());
         lastUseMillisByRange.remove(replica.getRange());
@@ -127,6 +127,10 @@ final class ViewReplicas {
     }
     applyState();
     reportLoadedRanges();
+  }
+
+  private long getClockMillis() {
+    return log.getClockMillis(context.getState().getTimeMillis());
   }
 
   private void reportLoadedRanges() {

@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
@@ -44,7 +45,14 @@ public final class GroupTable implements OutputState, GroupSource {
   private int trackedGroupCount;
 
   public GroupTable(ViewDefinition view) {
-    this(view, KeyIndex.create(listKeyTypes(view), view.getDistributionKeys()));
+    this(view, createKeyIndex(view));
+  }
+
+  private static KeyIndex createKeyIndex(ViewDefinition view) {
+    KeyIndex index = KeyIndex.create(listKeyTypes(view), view.getDistributionKeys());
+    return Collector.isCollector(view)
+        ? new StepKeyIndex(Collector.getAssignment(view), index)
+        : index;
   }
 
   private GroupTable(ViewDefinition view, KeyIndex keys) {
@@ -359,6 +367,16 @@ public final class GroupTable implements OutputState, GroupSource {
 
   public int[] listGroups() {
     return keys.listGroups();
+  }
+
+  /** Returns the {@code groups} of a collector by step, in time order. */
+  public List<int[]> splitBySteps(int[] groups) {
+    return ((StepKeyIndex) keys).splitBySteps(groups);
+  }
+
+  /** Returns the step of a collector's group. */
+  public long getStepStart(int group) {
+    return ((StepKeyIndex) keys).getStepStart(group);
   }
 
   /** Sorts distinct {@code groups} by key, in place. */

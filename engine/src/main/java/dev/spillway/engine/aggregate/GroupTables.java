@@ -3,6 +3,7 @@ package dev.spillway.engine.aggregate;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -47,9 +48,12 @@ public final class GroupTables {
     }
   }
 
-  /** The rows of a view with UNNEST are its own, and a row stream has no key index. */
+  /**
+   * The rows of a view with UNNEST or of a collector are its own, and a row stream has no key
+   * index.
+   */
   static boolean canShareKeys(ViewDefinition view) {
-    return view.unnest().isEmpty() && !view.isRowStream();
+    return view.unnest().isEmpty() && !view.isRowStream() && !Collector.isCollector(view);
   }
 
   public boolean sharesKeys(int viewIndex, int otherViewIndex) {

@@ -175,7 +175,11 @@ final class LongKeyIndex implements KeyIndex {
     return nullGroup;
   }
 
-  private int findOrAdd(long key) {
+  long getKey(int group) {
+    return keyByGroup[group];
+  }
+
+  int findOrAdd(long key) {
     int mask = slots.length - 1;
     for (int slot = computeSlotHash(key) & mask; ; slot = (slot + 1) & mask) {
       int group = slots[slot] - 1;

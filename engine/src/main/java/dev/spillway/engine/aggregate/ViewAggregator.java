@@ -3,6 +3,7 @@ package dev.spillway.engine.aggregate;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -11,6 +12,7 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.RowFailures;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +62,11 @@ public final class ViewAggregator implements RecordAggregator {
   public ViewAggregator(
       ViewDefinition view, ExpressionCompiler compiler, int capacity, @Nullable RowSink rowSink) {
     this.rowSink = rowSink;
-    keyClauses = new String[view.groupKeys().size()];
+    List<Expression> keyExpressions = new ArrayList<>(view.groupKeys());
+    if (Collector.isCollector(view)) {
+      keyExpressions.add(Collector.getAssignment(view).getTime());
+    }
+    keyClauses = new String[keyExpressions.size()];
     Arrays.fill(keyClauses, "GROUP BY");
     for (int index = 0; rowSink != null && index < view.outputs().size(); index++) {
       keyClauses[ViewShape.RowStream.FIRST_OUTPUT_KEY_INDEX + index] =
@@ -68,9 +74,9 @@ public final class ViewAggregator implements RecordAggregator {
     }
     filter = compileFilter(view.filter(), compiler);
     passingRows = new Selection(capacity);
-    keys = new Evaluator[view.groupKeys().size()];
+    keys = new Evaluator[keyExpressions.size()];
     for (int index = 0; index < keys.length; index++) {
-      keys[index] = compiler.compileStored(view.groupKeys().get(index));
+      keys[index] = compiler.compileStored(keyExpressions.get(index));
     }
     keyVectors = new ValueVector[keys.length];
     int aggregateCount = view.aggregates().size();

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param poisonReasons if not null, the reasons for which outputs dead-letter the records without
  *     evaluating them, by view id. The negated table id stands for all views, and the id of a UDF
  *     call for those that make it
+ * @param watermarkMillis that of the batch's slice, or 0
  */
 public record BatchRange(
     ByteBuffer batch,
@@ -23,13 +24,36 @@ public record BatchRange(
     int declaredCount,
     int firstRecord,
     int recordCount,
-    @Nullable Map<Integer, String> poisonReasons) {
+    @Nullable Map<Integer, String> poisonReasons,
+    long watermarkMillis) {
   public BatchRange {
     if (firstRecord < 0 || recordCount < 0 || recordCount > declaredCount - firstRecord) {
       throw new IllegalArgumentException(
           "firstRecord %d and recordCount %d exceed declaredCount %d"
               .formatted(firstRecord, recordCount, declaredCount));
     }
+  }
+
+  /** Creates a range of a table without a watermark. */
+  public BatchRange(
+      ByteBuffer batch,
+      int partition,
+      long baseOffset,
+      long arrivalMillis,
+      int declaredCount,
+      int firstRecord,
+      int recordCount,
+      @Nullable Map<Integer, String> poisonReasons) {
+    this(
+        batch,
+        partition,
+        baseOffset,
+        arrivalMillis,
+        declaredCount,
+        firstRecord,
+        recordCount,
+        poisonReasons,
+        0);
   }
 
   /** Returns whether this range has the next records of the buffer of {@code previous}. */

@@ -24,15 +24,41 @@ public record TableDefinition(
     EpochUnit epochUnit,
     List<Column> columns,
     List<NamedExpression> computedColumns,
-    Optional<PrimaryKey> primaryKey) {
+    Optional<PrimaryKey> primaryKey,
+    Optional<WatermarkDefinition> watermark) {
 
   /** A table that declares one of these reads the envelope itself, not the event in it. */
   private static final List<String> ENVELOPE_MEMBERS =
       List.of("schema", "payload", "before", "after", "op");
 
+  /** An event may be this far ahead of its arrival, or as far as its watermark is behind. */
+  private static final long MIN_LEAD_LIMIT_MILLIS = 60_000;
+
   public TableDefinition {
     columns = List.copyOf(columns);
     computedColumns = List.copyOf(computedColumns);
+  }
+
+  /** Creates a table without a {@code watermark}. */
+  public TableDefinition(
+      int id,
+      String name,
+      String sql,
+      boolean atLeastOnce,
+      EpochUnit epochUnit,
+      List<Column> columns,
+      List<NamedExpression> computedColumns,
+      Optional<PrimaryKey> primaryKey) {
+    this(
+        id,
+        name,
+        sql,
+        atLeastOnce,
+        epochUnit,
+        columns,
+        computedColumns,
+        primaryKey,
+        Optional.empty());
   }
 
   /** Creates an input stream. */
@@ -60,6 +86,12 @@ public record TableDefinition(
 
   public boolean isKeyed() {
     return primaryKey.isPresent();
+  }
+
+  /** Returns how far an event's time may be ahead of its arrival time. */
+  public long getMaxLeadMillis() {
+    return Math.max(
+        MIN_LEAD_LIMIT_MILLIS, watermark.isPresent() ? watermark.get().delayMillis() : 0);
   }
 
   /** Returns the columns of the primary key, in its order. */
@@ -94,13 +126,21 @@ public record TableDefinition(
 
   public TableDefinition withComputedColumns(List<NamedExpression> otherColumns) {
     return new TableDefinition(
-        id, name, sql, atLeastOnce, epochUnit, columns, otherColumns, primaryKey);
+        id, name, sql, atLeastOnce, epochUnit, columns, otherColumns, primaryKey, watermark);
   }
 
   /** Returns a copy with another id and statement. */
   public TableDefinition withIdentity(int otherId, String otherSql) {
     return new TableDefinition(
-        otherId, name, otherSql, atLeastOnce, epochUnit, columns, computedColumns, primaryKey);
+        otherId,
+        name,
+        otherSql,
+        atLeastOnce,
+        epochUnit,
+        columns,
+        computedColumns,
+        primaryKey,
+        watermark);
   }
 
   public void writeTo(WireWriter writer) {
@@ -112,6 +152,7 @@ public record TableDefinition(
     writer.writeList(columns, Column::writeTo);
     writer.writeList(computedColumns, NamedExpression::writeTo);
     writer.writeOptional(primaryKey, PrimaryKey::writeTo);
+    writer.writeOptional(watermark, WatermarkDefinition::writeTo);
   }
 
   public static TableDefinition readFrom(WireReader reader) {
@@ -123,6 +164,9 @@ public record TableDefinition(
         reader.getVersion() > 3 ? reader.readEnum(EpochUnit.values()) : EpochUnit.AUTO,
         reader.readList(Column::readFrom),
         reader.readList(NamedExpression::readFrom),
-        reader.getVersion() > 3 ? reader.readOptional(PrimaryKey::readFrom) : Optional.empty());
+        reader.getVersion() > 3 ? reader.readOptional(PrimaryKey::readFrom) : Optional.empty(),
+        reader.getVersion() > 3
+            ? reader.readOptional(WatermarkDefinition::readFrom)
+            : Optional.empty());
   }
 }

@@ -167,6 +167,23 @@ public record ViewDefinition(
         other.shape);
   }
 
+  public ViewDefinition withWindow(Window other) {
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        tableId,
+        other,
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        having,
+        topK,
+        outputs,
+        shape);
+  }
+
   public OutputId getOutputId() {
     return new OutputId.Rows(id);
   }
@@ -220,6 +237,9 @@ public record ViewDefinition(
       Collections.addAll(expressions, unnest.get().recordFilter(), unnest.get().collection());
     }
     aggregates.forEach(entry -> Collections.addAll(expressions, entry.argument(), entry.filter()));
+    if (window.findTimeExpression().isPresent()) {
+      expressions.add(window.findTimeExpression().get());
+    }
     return expressions;
   }
 
@@ -322,7 +342,7 @@ public record ViewDefinition(
         name,
         copySql,
         tableId,
-        window,
+        window.mapTimeExpression(mapper),
         unnest.map(
             entry ->
                 new Unnest(

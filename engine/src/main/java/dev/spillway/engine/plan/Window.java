@@ -3,6 +3,8 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * The windows of a view. Time is divided into <em>steps</em>, and exactly one window ends at the
@@ -13,8 +15,16 @@ import dev.spillway.codec.WireWriter;
  *
  * @param sizeMillis the length of the longest window; a multiple of {@code stepMillis}
  * @param offsetMillis the start of some window. It is reduced to the first one from the epoch on
+ * @param eventTime the record expression of the window's time, unless that is the arrival time
+ * @param assignment present only in the window of a {@link Collector}
  */
-public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMillis) {
+public record Window(
+    Kind kind,
+    long sizeMillis,
+    long stepMillis,
+    long offsetMillis,
+    Optional<Expression> eventTime,
+    Optional<StepAssignment> assignment) {
   /** The longest TUMBLE that is merged from its panes at its end, without running state. */
   private static final long MAX_STATELESS_MILLIS = 60_000;
 
@@ -41,8 +51,43 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
     offsetMillis = Math.floorMod(offsetMillis, kind == Kind.HOP ? stepMillis : sizeMillis);
   }
 
+  /** Creates windows of arrival time. */
+  public Window(Kind kind, long sizeMillis, long stepMillis, long offsetMillis) {
+    this(kind, sizeMillis, stepMillis, offsetMillis, Optional.empty(), Optional.empty());
+  }
+
   public static Window tumble(long sizeMillis) {
     return new Window(Kind.TUMBLE, sizeMillis, sizeMillis, 0);
+  }
+
+  public Window withEventTime(Optional<Expression> time) {
+    return new Window(kind, sizeMillis, stepMillis, offsetMillis, time, assignment);
+  }
+
+  Window withAssignment(StepAssignment steps) {
+    return new Window(kind, sizeMillis, stepMillis, offsetMillis, eventTime, Optional.of(steps));
+  }
+
+  public boolean isByEventTime() {
+    return eventTime.isPresent();
+  }
+
+  /** Returns the event time that its view or its collector reads. */
+  public Optional<Expression> findTimeExpression() {
+    return assignment.isPresent() ? assignment.get().window().eventTime : eventTime;
+  }
+
+  /** Returns a copy with {@code mapper} applied to {@link #findTimeExpression}. */
+  Window mapTimeExpression(UnaryOperator<Expression> mapper) {
+    return assignment
+        .map(
+            steps ->
+                withAssignment(
+                    new StepAssignment(
+                        steps.window().mapTimeExpression(mapper),
+                        steps.startMillis(),
+                        steps.endMillis())))
+        .orElseGet(() -> withEventTime(eventTime.map(mapper)));
   }
 
   /** Returns whether a new view starts inside a window, instead of waiting for the next one. */
@@ -52,7 +97,7 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
 
   /** Returns whether the view keeps its aggregates from one pane to the next. */
   public boolean hasRunningState() {
-    return isLong() || offsetMillis != 0;
+    return isByEventTime() ? kind != Kind.TUMBLE : isLong() || offsetMillis != 0;
   }
 
   /** Returns the number of steps of the longest window. */
@@ -84,6 +129,13 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
   public void writeTo(WireWriter writer) {
     writer.writeVarLong(sizeMillis).writeEnum(kind);
     writer.writeVarLong(stepMillis).writeVarLong(offsetMillis);
+    writer.writeBoolean(isByEventTime()).writeBoolean(assignment.isPresent());
+    if (eventTime.isPresent()) {
+      eventTime.get().writeTo(writer);
+    }
+    if (assignment.isPresent()) {
+      assignment.get().writeTo(writer);
+    }
   }
 
   public static Window readFrom(WireReader reader) {
@@ -91,13 +143,24 @@ public record Window(Kind kind, long sizeMillis, long stepMillis, long offsetMil
     try {
       return reader.getVersion() < KIND_VERSION
           ? tumble(sizeMillis)
-          : new Window(
-              reader.readEnum(Kind.values()),
-              sizeMillis,
-              reader.readVarLong(),
-              reader.readVarLong());
+          : readFields(reader, sizeMillis);
     } catch (IllegalArgumentException e) {
       throw new FormatException("invalid window: " + e.getMessage());
     }
+  }
+
+  private static Window readFields(WireReader reader, long sizeMillis) {
+    Kind kind = reader.readEnum(Kind.values());
+    long stepMillis = reader.readVarLong();
+    long offsetMillis = reader.readVarLong();
+    boolean hasEventTime = reader.readBoolean();
+    boolean hasAssignment = reader.readBoolean();
+    return new Window(
+        kind,
+        sizeMillis,
+        stepMillis,
+        offsetMillis,
+        hasEventTime ? Optional.of(Expression.readFrom(reader)) : Optional.empty(),
+        hasAssignment ? Optional.of(StepAssignment.readFrom(reader)) : Optional.empty());
   }
 }

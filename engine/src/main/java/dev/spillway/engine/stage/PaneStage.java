@@ -9,7 +9,8 @@ import dev.spillway.engine.spill.BlockStore;
 import java.util.List;
 
 /** Merges a part of a longer window, and commits its unfinalized groups. */
-sealed class PaneStage extends ViewStage implements Stage.Committing permits ChangeStage {
+sealed class PaneStage extends ViewStage implements Stage.Committing
+    permits ChangeStage, CollectorStage {
   PaneStage(String name, ViewDefinition view, StageInput input) {
     super(name, view, input);
   }

@@ -1,9 +1,11 @@
 package dev.spillway.engine.stage;
 
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * The stages of one kind of interval. A stage's index identifies it in messages, and stored results
@@ -24,6 +26,12 @@ public record StageGraph(List<Stage> stages) {
       return new StageGraph(
           List.of(new RowStreamStage(view), new DeadLetterStage(view.id(), true)));
     }
+    if (Collector.isCollector(view)) {
+      return forGroups(new CollectorStage("collector", view, new StageInput.Units(), 0), view);
+    }
+    if (view.window().isByEventTime() && !view.window().hasRunningState()) {
+      return forRows(view, new StageInput.Collected());
+    }
     return view.window().hasRunningState()
         ? forRows(view.withFinishedAggregates(), new StageInput.State())
         : forRows(view, new StageInput.Units(), new StageInput.Panes());
@@ -39,11 +47,27 @@ public record StageGraph(List<Stage> stages) {
 
   /** Returns whether a window of {@code view} can extend over the end of a pane. */
   public static boolean hasPanes(ViewDefinition view) {
-    return PANE_MILLIS % view.windowMillis() != 0;
+    return !view.window().isByEventTime() && PANE_MILLIS % view.windowMillis() != 0;
   }
 
   public static StageGraph forPane(ViewDefinition view) {
-    return forGroups(new PaneStage("pane", view, new StageInput.Units()), view);
+    StageInput input =
+        view.window().isByEventTime() ? new StageInput.Collected() : new StageInput.Units();
+    return forGroups(new PaneStage("pane", view, input), view);
+  }
+
+  /** Returns the length of the longest pane. With event time, a pane is a whole step. */
+  public static long getPaneMillis(Window window) {
+    return window.isByEventTime()
+        ? window.stepMillis()
+        : Math.min(window.stepMillis(), PANE_MILLIS);
+  }
+
+  /** The compaction drops the steps before {@code minStepMillis}. */
+  public static StageGraph forCollectorCompaction(ViewDefinition collector, long minStepMillis) {
+    return forGroups(
+        new CollectorStage("compaction", collector, new StageInput.Segments(), minStepMillis),
+        collector);
   }
 
   public static StageGraph forCompaction(ViewDefinition view) {
@@ -64,9 +88,13 @@ public record StageGraph(List<Stage> stages) {
   /** Returns the stages that the groups of {@code view} pass on their way to its rows. */
   public static List<String> listStageNames(ViewDefinition view) {
     boolean hasPanes = hasPanes(view) || view.window().hasRunningState();
-    return Stream.concat(
-            hasPanes ? forPane(view).stages.stream() : Stream.empty(),
-            forWindow(view).stages.stream())
+    List<Stage> stages = new ArrayList<>();
+    if (view.window().isByEventTime()) {
+      stages.addAll(forWindow(Collector.createFirst(view)).stages);
+    }
+    stages.addAll(hasPanes ? forPane(view).stages : List.of());
+    stages.addAll(forWindow(view).stages);
+    return stages.stream()
         .filter(stage -> stage.findView().isPresent())
         .map(Stage::getName)
         .toList();

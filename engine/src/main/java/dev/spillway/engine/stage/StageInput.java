@@ -17,6 +17,9 @@ public sealed interface StageInput {
   /** The committed groups of consecutive spans of the view's input. */
   record Segments() implements StageInput {}
 
+  /** The groups that the view's collector has committed for the merge's step of event time. */
+  record Collected() implements StageInput {}
+
   /** One contribution from each group of an earlier, {@link Stage.Forwarding} stage. */
   record Upstream(int stageIndex) implements StageInput {}
 }

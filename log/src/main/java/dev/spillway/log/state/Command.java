@@ -183,6 +183,9 @@ public sealed interface Command {
   record ReportLoadedState(int incarnation, int viewId, List<VirtualGroupRange> ranges)
       implements Command {}
 
+  /** Raises the greatest event time of a table to that of a committed record. */
+  record ReportEventTime(int tableId, long timeMillis) implements Command {}
+
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
 

@@ -117,6 +117,8 @@ final class CommandCodec {
           StateHolders.writeRanges(
               report.ranges(),
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
+      case Command.ReportEventTime(int tableId, long timeMillis) ->
+          writer.writeByte(104).writeVarInt(tableId).writeVarLong(timeMillis);
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer
@@ -250,6 +252,7 @@ final class CommandCodec {
       case 100 ->
           new Command.ReportLoadedState(
               reader.readVarInt(), reader.readVarInt(), StateHolders.readRanges(reader));
+      case 104 -> new Command.ReportEventTime(reader.readVarInt(), reader.readVarLong());
       case 13 -> new Command.Barrier();
       case 20, 74 ->
           new Command.ArchiveResults(

@@ -9,9 +9,14 @@ import java.util.List;
  * The committed batches of one table in one chunk. Duplicates that the chunk holds are left out.
  *
  * @param encodedBatches kept encoded, because only one node in the cluster usually needs them
+ * @param watermarkMillis that of its slice, which stores it
  */
 public record InputChunk(
-    long chunkId, long arrivalMillis, long recordCount, ByteBuffer encodedBatches) {
+    long chunkId,
+    long arrivalMillis,
+    long recordCount,
+    ByteBuffer encodedBatches,
+    long watermarkMillis) {
   public static InputChunk create(long chunkId, long arrivalMillis, List<InputBatch> batches) {
     long recordCount = 0;
     for (InputBatch batch : batches) {
@@ -19,7 +24,11 @@ public record InputChunk(
     }
     WireWriter writer = new WireWriter(16 + 14 * batches.size());
     writer.writeList(batches, InputBatch::writeTo);
-    return new InputChunk(chunkId, arrivalMillis, recordCount, writer.toBuffer());
+    return new InputChunk(chunkId, arrivalMillis, recordCount, writer.toBuffer(), 0);
+  }
+
+  public InputChunk withWatermark(long millis) {
+    return new InputChunk(chunkId, arrivalMillis, recordCount, encodedBatches, millis);
   }
 
   /** Decodes the batches, in chunk order. */
@@ -32,7 +41,8 @@ public record InputChunk(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        ByteBuffer.wrap(reader.readBytes()));
+        ByteBuffer.wrap(reader.readBytes()),
+        0);
   }
 
   void writeTo(WireWriter writer) {

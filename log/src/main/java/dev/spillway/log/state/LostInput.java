@@ -133,7 +133,22 @@ public record LostInput(SequencerState state) {
         interval.getSlices().stream()
             .flatMap(slice -> slice.listChunks().stream())
             .anyMatch(chunk -> isUnreadable(chunk.chunkId()));
-    return lacksInput ? Damage.INPUT : lacksResult ? Damage.RESULTS : Damage.NONE;
+    return lacksInput || lacksCollectedGroups(interval)
+        ? Damage.INPUT
+        : lacksResult ? Damage.RESULTS : Damage.NONE;
+  }
+
+  private boolean lacksCollectedGroups(PendingInterval interval) {
+    long startMillis = interval.startMillis();
+    return !(interval instanceof StepWindow)
+        && state
+            .getWindows()
+            .findEventSteps(interval.outputId())
+            .flatMap(steps -> steps.findLog(startMillis))
+            .stream()
+            .flatMap(log -> log.listSegments(startMillis, 0).stream())
+            .flatMap(StateSegment::streamChunkIds)
+            .anyMatch(this::isUnreadable);
   }
 
   /** Returns the latest segment in the window of {@code step} that has an unreadable chunk. */

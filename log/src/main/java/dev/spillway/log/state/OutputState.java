@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The window progress of one view, of a keyed table's changes, or of a table's dead letters. */
 final class OutputState {
-  private static final int MAX_STEPS_AHEAD = 16;
+  static final int MAX_STEPS_AHEAD = 16;
 
   private final OutputId id;
   private final String name;
@@ -47,6 +48,12 @@ final class OutputState {
 
   /** The rows of a keyed table, which take the place of its published windows. */
   private final @Nullable TableLog tableLog;
+
+  /** The committed windows of a collector, which take the place of its published ones. */
+  private final @Nullable CollectedLog collectedLog;
+
+  /** The steps of a view by event time. All times of such an output are event times. */
+  private final @Nullable EventSteps eventSteps;
 
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
@@ -136,6 +143,10 @@ final class OutputState {
           types);
     }
 
+    boolean isByEventTime() {
+      return view.isPresent() && view.get().window().isByEventTime();
+    }
+
     boolean hasRunningState() {
       return view.isPresent() && view.get().window().hasRunningState();
     }
@@ -163,14 +174,20 @@ final class OutputState {
       return alignStart(timeMillis) + windowMillis;
     }
 
-    /** Panes are cut at each whole second, and at the end of each window or step. */
+    /**
+     * Panes are cut at each whole second of arrival time, and at the end of each window or step.
+     */
     long alignPaneStart(long timeMillis) {
-      return Math.max(alignStart(timeMillis), floorToSecond(timeMillis));
+      return isByEventTime()
+          ? alignStart(timeMillis)
+          : Math.max(alignStart(timeMillis), floorToSecond(timeMillis));
     }
 
     /** The counterpart of {@link #alignPaneStart}. */
     long alignPaneEnd(long timeMillis) {
-      return Math.min(alignEnd(timeMillis), floorToSecond(timeMillis) + StageGraph.PANE_MILLIS);
+      return isByEventTime()
+          ? alignEnd(timeMillis)
+          : Math.min(alignEnd(timeMillis), floorToSecond(timeMillis) + StageGraph.PANE_MILLIS);
     }
 
     private static long floorToSecond(long timeMillis) {
@@ -231,6 +248,9 @@ final class OutputState {
     versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
     tableLog = version.view.filter(RowView::isRowView).isPresent() ? new TableLog(this) : null;
+    collectedLog =
+        version.view.filter(Collector::isCollector).isPresent() ? new CollectedLog(this) : null;
+    eventSteps = version.isByEventTime() ? new EventSteps(this, firstWindowStart != 0) : null;
   }
 
   /** Returns an output whose first window starts at or after {@code earliestMillis}. */
@@ -246,11 +266,34 @@ final class OutputState {
     return Optional.ofNullable(tableLog);
   }
 
+  Optional<CollectedLog> findCollectedLog() {
+    return Optional.ofNullable(collectedLog);
+  }
+
+  Optional<EventSteps> findEventSteps() {
+    return Optional.ofNullable(eventSteps);
+  }
+
+  /** Returns whether its windows divide the arrival time, and so its tables' slices. */
+  boolean isByArrivalTime() {
+    return eventSteps == null;
+  }
+
+  /**
+   * Returns the time by which its closed windows end, at the sequencer's time {@code nowMillis}.
+   */
+  long getClockMillis(long nowMillis) {
+    return eventSteps == null ? nowMillis : eventSteps.getSealedMillis();
+  }
+
   Optional<StateLog> findStateLog() {
     return Optional.ofNullable(stateLog);
   }
 
   Optional<Compaction> findCompaction() {
+    if (collectedLog != null) {
+      return collectedLog.findCompaction();
+    }
     return tableLog != null
         ? tableLog.findCompaction()
         : findStateLog().flatMap(StateLog::findCompaction);
@@ -275,7 +318,7 @@ final class OutputState {
             stateLog.getRestartBefore(getWindowEnd(timeMillis)));
     return Optional.of(
         new WindowStarts(
-            version.view.orElseThrow().window(),
+            version.view.orElseThrow().window().withEventTime(Optional.empty()),
             Math.max(version.stateStartMillis, restartMillis)));
   }
 
@@ -283,11 +326,11 @@ final class OutputState {
    * Creates the intervals of the next closed steps that have no input, but whose windows have. They
    * are computed ahead of their publication, so that each does not wait for the previous commit.
    */
-  void createStepsWithoutInput(long nowMillis) {
+  void createStepsWithoutInput(long clockMillis) {
     long startMillis = nextWindowStart;
     for (int count = 0; stateLog != null && count < MAX_STEPS_AHEAD; count++) {
       Step step = stateLog.findStepFrom(startMillis).orElse(null);
-      if (step == null || step.endMillis() > nowMillis) {
+      if (step == null || step.endMillis() > clockMillis) {
         return;
       }
       if (!pendingWindows.containsKey(step.startMillis()) && stateLog.hasEarlierInput(step)) {
@@ -361,7 +404,9 @@ final class OutputState {
 
   /** Returns whether an unpublished window takes the input of a table at {@code timeMillis}. */
   boolean takesInput(int tableId, long timeMillis) {
-    return nextWindowStart <= timeMillis && getVersion(timeMillis).tableId == tableId;
+    return isByArrivalTime()
+        && nextWindowStart <= timeMillis
+        && getVersion(timeMillis).tableId == tableId;
   }
 
   /**
@@ -435,7 +480,7 @@ final class OutputState {
    * are single rows, which claim nothing about their window.
    */
   void setLostHistory(LostHistory lost) {
-    if (id instanceof OutputId.DeadLetters) {
+    if (id instanceof OutputId.DeadLetters || !isByArrivalTime()) {
       return;
     }
     lostHistory = lost;
@@ -511,7 +556,12 @@ final class OutputState {
 
   void advance(long windowCount) {
     pendingWindows.remove(nextWindowStart);
-    setNextWindowStart(nextWindowStart + windowCount * getWindowMillis());
+    startAt(nextWindowStart + windowCount * getWindowMillis());
+  }
+
+  /** Makes the window at {@code startMillis} the first that is not published. */
+  void startAt(long startMillis) {
+    setNextWindowStart(startMillis);
     versions.headMap(Objects.requireNonNull(versions.floorKey(nextWindowStart))).clear();
   }
 
@@ -554,6 +604,8 @@ final class OutputState {
       output.stateLog.restore(reader);
     }
     output.findTableLog().ifPresent(log -> log.restore(reader));
+    output.findCollectedLog().ifPresent(log -> log.restore(reader));
+    output.findEventSteps().ifPresent(steps -> steps.restore(reader));
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       long startMillis = reader.readVarLong();
       int keyGroupCount =
@@ -575,6 +627,8 @@ final class OutputState {
         });
     writer.writeVarLong(nextWindowStart).writeOptional(findStateLog(), StateLog::writeTo);
     findTableLog().ifPresent(log -> log.writeTo(writer));
+    findCollectedLog().ifPresent(log -> log.writeTo(writer));
+    findEventSteps().ifPresent(steps -> steps.writeTo(writer));
     writer.writeList(
         pendingWindows.values(),
         (window, output) ->

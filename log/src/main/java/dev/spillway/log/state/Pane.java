@@ -4,9 +4,9 @@ import dev.spillway.engine.stage.StageGraph;
 import java.util.Optional;
 
 /**
- * One second of a longer window except its last, or at most a second of a {@link StepWindow}. Its
- * result is the view's unfinalized state, which replaces its input. A fault therefore repeats only
- * the work since the last pane.
+ * One second of a longer window except its last, or at most a second of a {@link StepWindow}, or a
+ * whole step of event time. Its result is the view's unfinalized state, which replaces its input. A
+ * fault therefore repeats only the work since the last pane.
  */
 public final class Pane extends PendingInterval {
   private final ViewWindow window;
@@ -22,6 +22,9 @@ public final class Pane extends PendingInterval {
         StageGraph.forPane(window.view()));
     this.window = window;
     this.placement = placement;
+    if (window.view().window().isByEventTime()) {
+      setCloseMillis(Long.MAX_VALUE);
+    }
   }
 
   /** Returns whether it ends with its step. The last part of any other window is no pane. */

@@ -2,6 +2,8 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.StepBlocks;
+import java.util.Optional;
 
 /**
  * Names one chunk of the result of one group in one window or pane, and its counts.
@@ -13,6 +15,7 @@ import dev.spillway.codec.WireWriter;
  * @param deadLetterDigest identifies the records outside panes that failed in this view only
  * @param generation see {@link PendingInterval#getGeneration}
  * @param partition that of the rows, if {@link PendingWindow#getPartitioning} splits them
+ * @param steps present for a chunk of a collector
  */
 public record ResultHeader(
     IntervalId intervalId,
@@ -24,7 +27,33 @@ public record ResultHeader(
     long deadLetterCount,
     long deadLetterDigest,
     int generation,
-    int partition) {
+    int partition,
+    Optional<StepBlocks.Summary> steps) {
+  public ResultHeader(
+      IntervalId intervalId,
+      int group,
+      int chunkIndex,
+      boolean isLastChunk,
+      int rowCount,
+      long recordCount,
+      long deadLetterCount,
+      long deadLetterDigest,
+      int generation,
+      int partition) {
+    this(
+        intervalId,
+        group,
+        chunkIndex,
+        isLastChunk,
+        rowCount,
+        recordCount,
+        deadLetterCount,
+        deadLetterDigest,
+        generation,
+        partition,
+        Optional.empty());
+  }
+
   public ResultHeader(
       IntervalId intervalId,
       int group,
@@ -68,7 +97,10 @@ public record ResultHeader(
         reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarInt(),
-        reader.getVersion() > 4 ? reader.readVarInt() : 0);
+        reader.getVersion() > 4 ? reader.readVarInt() : 0,
+        reader.getVersion() > 8
+            ? reader.readOptional(StepBlocks.Summary::readFrom)
+            : Optional.empty());
   }
 
   void writeTo(WireWriter writer) {
@@ -76,5 +108,6 @@ public record ResultHeader(
     writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
     writer.writeVarLong(deadLetterDigest).writeVarInt(generation).writeVarInt(partition);
+    writer.writeOptional(steps, StepBlocks.Summary::writeTo);
   }
 }

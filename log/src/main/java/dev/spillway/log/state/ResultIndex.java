@@ -136,9 +136,12 @@ public final class ResultIndex {
    * The empty windows of a long gap are published as one. Otherwise a step of a year would cost
    * each view, and each of its subscribers, 31 million receipts and events.
    */
-  private boolean isLongGap(long startMillis, long lengthMillis, long windowCount) {
+  private boolean isLongGap(OutputState output, long lengthMillis, long windowCount) {
+    long startMillis = output.getNextWindowStart();
     long gapMillis =
-        lengthMillis - timeGaps.computeAgeMillis(startMillis, startMillis + lengthMillis);
+        output.isByArrivalTime()
+            ? lengthMillis - timeGaps.computeAgeMillis(startMillis, startMillis + lengthMillis)
+            : lengthMillis;
     return gapMillis > MAX_GAP_MILLIS && windowCount > MAX_GAP_WINDOW_COUNT;
   }
 
@@ -174,7 +177,7 @@ public final class ResultIndex {
     long skippedCount =
         isView && window != null && window.isSkipped() ? window.getRecordCount() : 0;
     long lengthMillis = output.getWindowMillis() * runWindowCount;
-    long windowCount = isLongGap(startMillis, lengthMillis, runWindowCount) ? 1 : runWindowCount;
+    long windowCount = isLongGap(output, lengthMillis, runWindowCount) ? 1 : runWindowCount;
     PublishedWindows entry =
         new PublishedWindows(
             output.getId().encode(),

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.AppendResult.Status;
@@ -269,6 +270,8 @@ public final class SequencerState {
       upgradeState(entry.version(), Math.max(timeMillis, entryMillis));
     }
     entryVersion = entry.version();
+    long previousMillis = timeMillis;
+    Membership previousMembership = getMembership();
     advanceTime(entryMillis);
     windows.closeSlices(timeMillis);
 
@@ -297,6 +300,7 @@ public final class SequencerState {
     } else {
       windows.discardLostDeadLetters(this::isChunkLost);
     }
+    updateWatermarks(previousMillis, previousMembership);
     windows.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
@@ -322,6 +326,23 @@ public final class SequencerState {
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
     poisonedRecords.removeBefore(oldestInputMillis);
     importedDeadLetters.removeBefore(oldestInputMillis);
+  }
+
+  private void updateWatermarks(long previousMillis, Membership previous) {
+    for (TableDefinition table : catalog.tables()) {
+      table
+          .watermark()
+          .ifPresent(
+              definition ->
+                  windows
+                      .findWatermark(table.id())
+                      .orElseThrow()
+                      .update(
+                          definition,
+                          previousMillis,
+                          timeMillis,
+                          Disruptions.hasOccurred(this, table.id(), previousMillis, previous)));
+    }
   }
 
   /**
@@ -424,6 +445,10 @@ public final class SequencerState {
         log.ifPresent(
             found -> found.getHolders().setLoadedRanges(command.incarnation(), command.ranges()));
         yield log.isPresent();
+      }
+      case Command.ReportEventTime(int tableId, long eventMillis) -> {
+        windows.findWatermark(tableId).ifPresent(watermark -> watermark.addEventTime(eventMillis));
+        yield true;
       }
       case Command.Barrier() -> true;
       case Command.StartBackup(long backupId) -> chunks.getHolds().startHold(backupId, timeMillis);
@@ -528,7 +553,9 @@ public final class SequencerState {
 
   /** Returns why {@code next} cannot replace the catalog. */
   public Optional<String> findCatalogRefusalReason(Catalog next) {
-    return planSwitch(next).findRefusalReason();
+    return windows
+        .findEventTimeRefusalReason(catalog, next)
+        .or(() -> planSwitch(next).findRefusalReason());
   }
 
   private CatalogSwitch planSwitch(Catalog next) {
@@ -540,13 +567,12 @@ public final class SequencerState {
       return false;
     }
     Catalog next = command.change().applyTo(catalog);
-    CatalogSwitch catalogSwitch = planSwitch(next);
     if (!next.functions().stream().allMatch(jars::containsJarsOf)
-        || catalogSwitch.findRefusalReason().isPresent()) {
+        || findCatalogRefusalReason(next).isPresent()) {
       return false;
     }
     values.putWithoutLimit(command.values());
-    catalogSwitch.apply();
+    planSwitch(next).apply();
     catalogVersion++;
     Catalog previous = catalog;
     catalog = next;
@@ -633,6 +659,10 @@ public final class SequencerState {
             batch, incarnation, table.getEndOffset(batch.partition()), timeMillis, entryVersion);
     if (outcome.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
+    }
+    if ((outcome.status() == Status.COMMITTED || outcome.status() == Status.REFUSED)
+        && catalog.findTable(batch.tableId()).orElseThrow().watermark().isPresent()) {
+      table.getWatermark().addBatch(batch, outcome.status() == Status.COMMITTED, timeMillis);
     }
     return outcome;
   }

@@ -25,6 +25,7 @@ public final class Slice {
   private final boolean hasJointDeadLetters;
   private final int featureLevel;
   private final List<PendingInterval> intervals = new ArrayList<>();
+  private long watermarkMillis;
   private long recordCount;
   private boolean isClosed;
 
@@ -56,6 +57,17 @@ public final class Slice {
   /** Returns the level by whose rules every copy of the slice is computed, on any node. */
   public int getFeatureLevel() {
     return featureLevel;
+  }
+
+  /** Returns the table's watermark when the slice began, by which its records are late or not. */
+  public long getWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  /** Must come before the first chunk. */
+  Slice withWatermark(long millis) {
+    watermarkMillis = millis;
+    return this;
   }
 
   public long startMillis() {
@@ -128,7 +140,7 @@ public final class Slice {
   CoverUnit add(InputChunk chunk) {
     CoverUnit unit =
         units.computeIfAbsent(ProposalId.getIncarnation(chunk.chunkId()), CoverUnit::new);
-    unit.add(chunk);
+    unit.add(chunk.withWatermark(watermarkMillis));
     recordCount += chunk.recordCount();
     return unit;
   }

@@ -2,10 +2,12 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A node's report that views wait, because its executors fail for a cause that no record is known
@@ -21,15 +23,18 @@ public record Stall(List<Integer> viewIds, String reason, Optional<Command.Conde
    */
   public static Optional<Command> findSkipCommand(
       SequencerState state, ViewDefinition view, int partition, long offset) {
+    Predicate<Integer> isOfView = id -> id > 0 && Collector.getViewId(id) == view.id();
     boolean isMarked =
         state
             .getPoisonedRecords()
             .getReasons(view.tableId(), partition)
             .getOrDefault(offset, Map.of())
-            .containsKey(view.id());
+            .keySet()
+            .stream()
+            .anyMatch(isOfView);
     return state.getNodes().getReports().stream()
         .flatMap(report -> report.stalls().stream())
-        .filter(stall -> stall.viewIds.contains(view.id()))
+        .filter(stall -> stall.viewIds.stream().anyMatch(isOfView))
         .flatMap(stall -> stall.poisonMark.stream())
         .filter(mark -> mark.partition() == partition && mark.offset() == offset)
         .map(Command.class::cast)

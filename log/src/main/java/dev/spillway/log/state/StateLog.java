@@ -80,6 +80,11 @@ public final class StateLog {
     return Collections.unmodifiableCollection(segments.tailMap(startMillis).values());
   }
 
+  /** Returns the time by which its closed steps end, at the sequencer's time {@code nowMillis}. */
+  public long getClockMillis(long nowMillis) {
+    return output.getClockMillis(nowMillis);
+  }
+
   /** Returns the start of the first step that is not published. */
   public long getUnpublishedMillis() {
     return output.getNextWindowStart();

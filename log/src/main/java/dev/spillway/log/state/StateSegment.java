@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -66,6 +67,20 @@ public record StateSegment(
 
   public List<Chunk> listChunks() {
     return chunksByGroup.stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns a copy with the chunks whose id is selected. */
+  StateSegment selectChunks(LongPredicate isSelected) {
+    return new StateSegment(
+        startMillis,
+        endMillis,
+        isPacked,
+        recordCount,
+        deadLetterCount,
+        keyGroups,
+        chunksByGroup.stream()
+            .map(chunks -> chunks.stream().filter(chunk -> isSelected.test(chunk.chunkId)).toList())
+            .toList());
   }
 
   public Stream<Long> streamChunkIds() {

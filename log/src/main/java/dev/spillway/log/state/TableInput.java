@@ -24,6 +24,7 @@ final class TableInput {
   private final NavigableMap<Long, TableDefinition> replacedDefinitions = new TreeMap<>();
 
   private final ViewColumns viewColumns = new ViewColumns();
+  private final Watermark watermark = new Watermark();
   private long lastSliceEnd;
   private long planVersion;
   private @Nullable Slice openSlice;
@@ -94,6 +95,10 @@ final class TableInput {
         .allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
   }
 
+  Watermark getWatermark() {
+    return watermark;
+  }
+
   ViewColumns getViewColumns() {
     return viewColumns;
   }
@@ -143,6 +148,9 @@ final class TableInput {
     if (reader.getVersion() > 6) {
       input.viewColumns.restore(reader);
     }
+    if (reader.getVersion() > 8) {
+      input.watermark.restore(reader);
+    }
     return input;
   }
 
@@ -155,5 +163,6 @@ final class TableInput {
             new TablePlan(table, List.of()).writeTo(writer.writeVarLong(endMillis)));
     writer.writeVarLong(planVersion);
     viewColumns.writeTo(writer);
+    watermark.writeTo(writer);
   }
 }

@@ -91,6 +91,11 @@ public record UnavailableData(int chunkCount, List<Integer> nodeIds, List<String
         contents.add("running state of " + log.getName());
       }
     }
+    for (EventSteps steps : state.getWindows().getEventSteps()) {
+      if (steps.streamChunkIds().anyMatch(isLost)) {
+        contents.add("unpublished windows of " + steps.getOutput().getName());
+      }
+    }
     for (TableLog log : state.getWindows().listTableLogs()) {
       if (log.streamChunkIds().anyMatch(isLost)) {
         contents.add("rows of table " + log.getName());

@@ -31,6 +31,9 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
         StageGraph.forWindow(version.view().orElseThrow()));
     this.name = name;
     this.version = version;
+    if (view().window().isByEventTime()) {
+      setCloseMillis(Long.MAX_VALUE);
+    }
   }
 
   @Override

@@ -48,7 +48,7 @@ final class WindowCompactionPlanner {
       long paneStartMillis,
       boolean isLoading) {
     Window window = step.view().window();
-    long paneMillis = Math.min(window.stepMillis(), StageGraph.PANE_MILLIS);
+    long paneMillis = StageGraph.getPaneMillis(window);
     long lastMillis = Math.min(step.endMillis(), segments.lastEntry().getValue().endMillis());
     long endMillis = Math.min(lastMillis - RECENT_PANE_COUNT * paneMillis, paneStartMillis);
     long startMillis = step.windowStartMillis();
@@ -59,7 +59,7 @@ final class WindowCompactionPlanner {
       inputs = mergePolicy.selectInputs(segments, startMillis, endMillis, minCount);
       return createCompaction(step, Compaction.Kind.MERGE, inputs);
     }
-    if (window.stepMillis() >= MIN_MERGED_STEP_MILLIS) {
+    if (window.stepMillis() >= MIN_MERGED_STEP_MILLIS && paneMillis < window.stepMillis()) {
       inputs = selectWithinStep(segments, window, startMillis, endMillis, minCount);
       endMillis = mergedMillis;
     }

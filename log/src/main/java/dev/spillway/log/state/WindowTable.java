@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.EventTimes;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
@@ -56,11 +58,15 @@ public final class WindowTable {
   /** The outputs of the {@link RowView}s, by table id. */
   private final NavigableMap<Integer, OutputState> keyedTables = new TreeMap<>();
 
+  private final CollectorTable collectors = new CollectorTable(tables, views);
   private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
   private List<StateLog> stateLogs = List.of();
+  private List<EventSteps> eventSteps = List.of();
+  private Catalog catalog = Catalog.EMPTY;
+  private Catalog scanCatalog = Catalog.EMPTY;
 
   /** Includes each view that has an unfinished version with a join. */
   private List<OutputState> joiningViews = List.of();
@@ -123,6 +129,29 @@ public final class WindowTable {
     return Optional.ofNullable(views.get(viewId)).flatMap(OutputState::findStateLog);
   }
 
+  /** Returns the steps of each view by event time, by ascending view id. */
+  public List<EventSteps> getEventSteps() {
+    return eventSteps;
+  }
+
+  public Optional<EventSteps> findEventSteps(OutputId outputId) {
+    return eventSteps.isEmpty()
+        ? Optional.empty()
+        : findOutput(outputId).flatMap(OutputState::findEventSteps);
+  }
+
+  public Optional<Watermark> findWatermark(int tableId) {
+    return Optional.ofNullable(tables.get(tableId)).map(TableInput::getWatermark);
+  }
+
+  /**
+   * Returns the catalog with the views that executors run: for a view by event time, its
+   * collectors.
+   */
+  public Catalog getScanCatalog() {
+    return scanCatalog;
+  }
+
   /** Returns the rows of a keyed table. */
   public Optional<TableLog> findTableLog(int tableId) {
     return Optional.ofNullable(keyedTables.get(tableId)).flatMap(OutputState::findTableLog);
@@ -132,12 +161,13 @@ public final class WindowTable {
     return keyedTables.values().stream().flatMap(output -> output.findTableLog().stream()).toList();
   }
 
-  /** Returns the compactions of running state and of keyed tables that are in progress. */
+  /** Returns the compactions that are in progress. */
   public List<Compaction> listCompactions() {
-    return Stream.concat(
+    return Stream.of(
             stateLogs.stream().map(StateLog::findCompaction),
-            listTableLogs().stream().map(TableLog::findCompaction))
-        .flatMap(Optional::stream)
+            listTableLogs().stream().map(TableLog::findCompaction),
+            collectors.getOutputs().values().stream().map(OutputState::findCompaction))
+        .flatMap(compactions -> compactions.flatMap(Optional::stream))
         .toList();
   }
 
@@ -222,7 +252,8 @@ public final class WindowTable {
     long boundary = Long.MAX_VALUE;
     for (OutputState output : listOutputs()) {
       // Nobody waits for a window of a keyed table that has no changes.
-      if (output.findTableLog().isEmpty() || !output.getPendingWindows().isEmpty()) {
+      if (output.isByArrivalTime()
+          && (output.findTableLog().isEmpty() || !output.getPendingWindows().isEmpty())) {
         boundary = Math.min(boundary, output.getWindowEnd(timeMillis));
       }
     }
@@ -235,12 +266,17 @@ public final class WindowTable {
 
   private Map<Integer, OutputState> getOutputsLike(OutputId outputId) {
     return switch (outputId) {
+      case OutputId.Rows(int id) when Collector.getViewId(id) != id -> collectors.getOutputs();
       case OutputId.Rows(int id) -> keyedTables.containsKey(id) ? keyedTables : views;
       case OutputId.DeadLetters _ -> deadLetters;
     };
   }
 
   private void putOutput(OutputState output) {
+    if (output.findCollectedLog().isPresent()) {
+      collectors.addOutput(output);
+      return;
+    }
     Map<Integer, OutputState> outputs =
         output.findTableLog().isPresent() ? keyedTables : getOutputsLike(output.getId());
     outputs.put(output.getId().definitionId(), output);
@@ -262,6 +298,7 @@ public final class WindowTable {
     List<OutputState> outputs = new ArrayList<>(deadLetters.values());
     outputs.addAll(keyedTables.values());
     outputs.addAll(views.values());
+    outputs.addAll(collectors.getOutputs().values());
     return outputs;
   }
 
@@ -271,7 +308,19 @@ public final class WindowTable {
 
   CatalogSwitch planSwitch(
       Catalog current, Catalog next, ClusterSettings settings, long nowMillis, int entryVersion) {
-    return new CatalogSwitch(current, next, tables, views, settings, nowMillis, entryVersion);
+    return new CatalogSwitch(
+        collectors.createScanCatalog(current),
+        collectors.planScanCatalog(current, next),
+        tables,
+        collectors.getScanningOutputs(),
+        settings,
+        nowMillis,
+        entryVersion);
+  }
+
+  /** Returns why the views by event time cannot follow {@code next}. */
+  Optional<String> findEventTimeRefusalReason(Catalog current, Catalog next) {
+    return collectors.findRefusalReason(current, next);
   }
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
@@ -281,7 +330,7 @@ public final class WindowTable {
       long nowMillis,
       int entryVersion,
       StateListener listener) {
-
+    this.catalog = catalog;
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
         addOutput(
@@ -305,25 +354,20 @@ public final class WindowTable {
     }
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
-        OutputId outputId = view.getOutputId();
         OutputState.Version version = OutputState.Version.forView(view, settings);
-        TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
-        TableInput input = Objects.requireNonNull(tables.get(table.id()));
-        if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
-          putOutput(
-              OutputState.create(
-                  outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
-          long startMillis = findNextWindowStart(outputId).orElseThrow();
-          input
-              .getViewColumns()
-              .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
+        if (view.window().isByEventTime()) {
+          putOutput(collectors.createViewOutput(view, version, catalog));
         } else {
-          addOutput(outputId, view.name(), version, nowMillis);
+          startView(view, settings, nowMillis, entryVersion);
         }
         results.createStream(view.id(), version.partitionCount());
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
-        findOutput(outputId).orElseThrow().setLostHistory(results.getLostHistory());
+      }
+      if (view.window().isByEventTime()) {
+        collectors
+            .applyView(view, settings, entryVersion)
+            .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
@@ -345,6 +389,26 @@ public final class WindowTable {
       }
     }
     indexViews();
+  }
+
+  /** Adds the output of a view by arrival time. */
+  private void startView(
+      ViewDefinition view, ClusterSettings settings, long nowMillis, int entryVersion) {
+    OutputId outputId = view.getOutputId();
+    OutputState.Version version = OutputState.Version.forView(view, settings);
+    TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+    TableInput input = Objects.requireNonNull(tables.get(table.id()));
+    if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
+      putOutput(
+          OutputState.create(outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
+      long startMillis = findNextWindowStart(outputId).orElseThrow();
+      input
+          .getViewColumns()
+          .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
+    } else {
+      addOutput(outputId, view.name(), version, nowMillis);
+    }
+    findOutput(outputId).orElseThrow().setLostHistory(results.getLostHistory());
   }
 
   /** A scheduled column change stays only while a view remains to which its time was promised. */
@@ -415,11 +479,13 @@ public final class WindowTable {
    * interval that this changes starts a new generation, so that no result mixes two versions.
    */
   void rebindFunctions(int viewId) {
-    OutputState output = Objects.requireNonNull(views.get(viewId));
-    if (output.getVersions().size() == 1) {
+    OutputState output = findOutput(new OutputId.Rows(viewId)).orElseThrow();
+    if (output.getVersions().size() == 1 && output.findCollectedLog().isEmpty()) {
       return;
     }
-    var rebinder = new FunctionRebinder(output.getLatestVersion().getValue().view().orElseThrow());
+    // A collector gets the functions of its view.
+    OutputState owner = Objects.requireNonNull(views.get(Collector.getViewId(viewId)));
+    var rebinder = new FunctionRebinder(owner.getLatestVersion().getValue().view().orElseThrow());
     if (!output.rebindVersions(rebinder)) {
       return;
     }
@@ -442,7 +508,12 @@ public final class WindowTable {
   }
 
   private void indexViews() {
-    joiningViews = views.values().stream().filter(view -> view.joinsTable(_ -> true)).toList();
+    scanCatalog = collectors.createScanCatalog(catalog);
+    eventSteps = views.values().stream().flatMap(view -> view.findEventSteps().stream()).toList();
+    joiningViews =
+        collectors.getScanningOutputs().values().stream()
+            .filter(view -> view.joinsTable(_ -> true))
+            .toList();
     views.values().forEach(view -> view.openStateLog(keyGroups.get()));
     stateLogs = views.values().stream().flatMap(view -> view.findStateLog().stream()).toList();
     partitionCounts =
@@ -461,6 +532,9 @@ public final class WindowTable {
 
   private void dropView(OutputState output, StateListener listener) {
     int viewId = output.getId().definitionId();
+    output
+        .findEventSteps()
+        .ifPresent(steps -> List.copyOf(steps.getLogs()).forEach(this::removeCollector));
     views.remove(viewId);
     tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(viewId, 0));
     results.dropStream(viewId);
@@ -470,9 +544,21 @@ public final class WindowTable {
             viewId,
             output.getNextWindowStart(),
             windows.size(),
-            windows.stream().mapToLong(PendingWindow::getRecordCount).sum()));
+            output
+                .findEventSteps()
+                .map(EventSteps::getRecordCount)
+                .orElseGet(() -> windows.stream().mapToLong(PendingWindow::getRecordCount).sum())));
     windows.stream().flatMap(PendingWindow::streamIntervals).forEach(this::discard);
     output.findStateLog().ifPresent(log -> log.deleteBefore(Long.MAX_VALUE, chunks));
+  }
+
+  private void removeCollector(CollectedLog log) {
+    collectors.removeOutput(log);
+    tables
+        .values()
+        .forEach(table -> table.getViewColumns().endEarlyVersions(log.getCollector().id(), 0));
+    log.getOutput().getPendingWindows().values().forEach(this::discard);
+    log.delete(chunks);
   }
 
   /**
@@ -480,6 +566,8 @@ public final class WindowTable {
    * until it is published, as any other does.
    */
   void skipInterval(PendingInterval interval) {
+    findEventSteps(interval.outputId())
+        .ifPresent(steps -> steps.getLogs().forEach(log -> log.cancelCompaction(chunks)));
     releaseChunks(interval.skip());
     if (interval instanceof Pane pane) {
       releaseSlices(pane);
@@ -559,7 +647,7 @@ public final class WindowTable {
     long end = Long.MAX_VALUE;
     List<ViewDefinition> activeViews = new ArrayList<>();
     for (OutputState output : listOutputs()) {
-      if (output.readsTable(tableId)) {
+      if (output.isByArrivalTime() && output.readsTable(tableId)) {
         start = Math.max(start, output.getWindowStart(nowMillis));
         end = Math.min(end, getSliceEnd(output, nowMillis));
       }
@@ -570,7 +658,9 @@ public final class WindowTable {
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
-    return new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel());
+    return input
+        .getWatermark()
+        .pinIn(new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel()));
   }
 
   private static long getSliceEnd(OutputState output, long nowMillis) {
@@ -711,6 +801,12 @@ public final class WindowTable {
           .orElseThrow()
           .update(chunks, getMinVersionMillis(output.getId().definitionId(), nowMillis));
     }
+    for (OutputState output : collectors.getOutputs().values()) {
+      publishWindows(output, nowMillis, listener);
+    }
+    for (EventSteps steps : eventSteps) {
+      steps.seal(findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
+    }
     // Version 3 published dead letters first, and its retention deletes in publication order.
     for (OutputState output : isVersion3 ? listOutputs() : views.values()) {
       publishWindows(output, nowMillis, listener);
@@ -719,10 +815,24 @@ public final class WindowTable {
       publishWindows(output, nowMillis, listener);
     }
     stateLogs.forEach(log -> log.update(chunks));
+    eventSteps.forEach(steps -> updateCollectors(steps, nowMillis));
     // A dropped table's dead letters are still published.
     deadLetters
         .values()
         .removeIf(output -> isDropped(output) && output.getPendingWindows().isEmpty());
+  }
+
+  /**
+   * Deletes what the unpublished steps do not need, which can be the collector of a replaced view.
+   */
+  private void updateCollectors(EventSteps steps, long nowMillis) {
+    steps.removePublished(nowMillis);
+    long publishedMillis = steps.getOutput().getNextWindowStart();
+    steps.getLogs().forEach(log -> log.update(chunks, publishedMillis));
+    while (steps.getLogs().getFirst().getAssignment().endMillis() <= publishedMillis) {
+      removeCollector(steps.getLogs().getFirst());
+      indexViews();
+    }
   }
 
   /** Returns the earliest version of a keyed table that a window, also of a new view, can join. */
@@ -750,17 +860,18 @@ public final class WindowTable {
   }
 
   private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
-    long openStart = output.getWindowStart(nowMillis);
+    long openStart = output.getWindowStart(output.getClockMillis(nowMillis));
     Optional<TableLog> tableLog = output.findTableLog();
-    while (output.getNextWindowStart() < openStart) {
-      output.createStepsWithoutInput(nowMillis);
+    Optional<CollectedLog> collectedLog = output.findCollectedLog();
+    while (createSteps(output, nowMillis) < openStart) {
       Map.Entry<Long, PendingWindow> first = output.getPendingWindows().firstEntry();
       if (first == null || first.getKey() > output.getNextWindowStart()) {
         long windowCount = output.countEqualWindows(first == null ? openStart : first.getKey());
-        if (tableLog.isEmpty()) {
+        if (tableLog.isEmpty() && collectedLog.isEmpty()) {
           results.publish(output, windowCount, List.of(), nowMillis, listener);
         }
         output.advance(windowCount);
+        collectedLog.ifPresent(log -> reportInput(log, EventTimes.NONE));
         continue;
       }
       PendingWindow window = first.getValue();
@@ -768,15 +879,44 @@ public final class WindowTable {
         return;
       }
       moveDeadLetters(window);
+      EventTimes times = EventTimes.NONE;
       if (tableLog.isPresent()) {
         tableLog.get().addWindow(window);
+      } else if (collectedLog.isPresent()) {
+        times =
+            collectors
+                .getSteps(output.getId().definitionId())
+                .addWindow(collectedLog.get(), window);
       } else {
         results.publish(output, 1, window.listPublishedResults(), nowMillis, listener);
       }
       output.advance(1);
+      if (collectedLog.isPresent()) {
+        reportInput(collectedLog.get(), times);
+      }
       window.getPanes().forEach(this::discard);
       releaseSlices(window);
     }
+  }
+
+  /**
+   * Creates the intervals that have no slices, and returns the start of the first unpublished
+   * window.
+   */
+  private long createSteps(OutputState output, long nowMillis) {
+    output
+        .findEventSteps()
+        .ifPresentOrElse(
+            steps -> steps.advanceIntervals(keyGroups.get(), nowMillis).forEach(this::skipInterval),
+            () -> output.createStepsWithoutInput(nowMillis));
+    return output.getNextWindowStart();
+  }
+
+  /** Tells the watermark what a collector has found in the input before its next window. */
+  private void reportInput(CollectedLog log, EventTimes times) {
+    findWatermark(log.getCollector().tableId())
+        .orElseThrow()
+        .addInput(log.getOutput().getNextWindowStart(), times);
   }
 
   private void releaseSlices(PendingInterval interval) {
@@ -794,6 +934,7 @@ public final class WindowTable {
 
   void restore(WireReader reader, Catalog catalog, long nowMillis) {
 
+    this.catalog = catalog;
     boolean isVersion3 = reader.getVersion() == 3;
     droppedOffsets.restore(reader);
     for (int count = reader.readCount(); count > 0; count--) {
@@ -814,6 +955,7 @@ public final class WindowTable {
               reader.readVarLong(),
               isVersion3 || reader.readBoolean(),
               reader.getVersion() > 8 ? reader.readVarInt() : FeatureRange.FIRST_LEVEL);
+      slice.withWatermark(reader.getVersion() > 8 ? reader.readVarLong() : 0);
       reader.readList(InputChunk::readFrom).forEach(slice::add);
       addSlice(slice);
     }
@@ -840,7 +982,7 @@ public final class WindowTable {
     for (Slice slice : slices) {
       writer.writeVarInt(plans.indexOf(slice.plan())).writeVarLong(slice.startMillis());
       writer.writeVarLong(slice.endMillis()).writeBoolean(slice.hasJointDeadLetters());
-      writer.writeVarInt(slice.getFeatureLevel());
+      writer.writeVarInt(slice.getFeatureLevel()).writeVarLong(slice.getWatermarkMillis());
       writer.writeList(slice.listChunks(), InputChunk::writeTo);
     }
   }

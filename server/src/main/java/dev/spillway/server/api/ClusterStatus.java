@@ -8,6 +8,7 @@ import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.Stall;
 import dev.spillway.log.state.UnavailableData;
+import dev.spillway.log.state.Watermark;
 import java.util.List;
 import java.util.Optional;
 
@@ -49,7 +50,18 @@ public record ClusterStatus(
    * @param refusals of all nodes, present or within the last seconds
    */
   public record TableStatus(
-      String name, long delayMillis, List<Refusal> refusals, Optional<StoredRows> rows) {}
+      String name,
+      long delayMillis,
+      List<Refusal> refusals,
+      Optional<StoredRows> rows,
+      Optional<WatermarkStatus> watermark) {}
+
+  /**
+   * The watermark of a table with a view by event time.
+   *
+   * @param timeMillis 0 until it has one
+   */
+  public record WatermarkStatus(long timeMillis, Watermark.Mode mode) {}
 
   /**
    * The rows of a keyed table.
@@ -66,6 +78,7 @@ public record ClusterStatus(
    * @param rowCount of its latest window
    * @param stateBytes the stored size of one copy of its running state
    * @param isLoadingState whether an owner or standby has not loaded that state yet
+   * @param lateEventCount present for a view by event time
    */
   public record ViewStatus(
       String name,
@@ -73,7 +86,8 @@ public record ClusterStatus(
       long delayMillis,
       long rowCount,
       long stateBytes,
-      boolean isLoadingState) {}
+      boolean isLoadingState,
+      Optional<Long> lateEventCount) {}
 
   /** A view whose executors fail on the node {@code nodeId}. */
   public record WaitingView(String name, int nodeId, Stall stall) {}

@@ -1,10 +1,12 @@
 package dev.spillway.server.node;
 
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.EventSteps;
 import dev.spillway.log.state.Incarnation;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.Member;
@@ -93,11 +95,22 @@ final class StatusReader {
             .findTableLog(table.id())
             .map(
                 log ->
-                    new ClusterStatus.StoredRows(log.getByteCount(), log.getSkippedRecordCount())));
+                    new ClusterStatus.StoredRows(log.getByteCount(), log.getSkippedRecordCount())),
+        state
+            .getWindows()
+            .findWatermark(table.id())
+            .filter(
+                _ ->
+                    state.getWindows().getEventSteps().stream()
+                        .anyMatch(steps -> steps.getTableId() == table.id()))
+            .map(
+                watermark ->
+                    new ClusterStatus.WatermarkStatus(watermark.getMillis(), watermark.getMode())));
   }
 
   private static ViewStatus readView(SequencerState state, ViewDefinition view, long nowMillis) {
     Optional<StateLog> log = state.getWindows().findStateLog(view.id());
+    Optional<EventSteps> steps = state.getWindows().findEventSteps(view.getOutputId());
     return new ViewStatus(
         view.name(),
         StageGraph.listStageNames(view),
@@ -107,8 +120,9 @@ final class StatusReader {
             .findLatestWindow(view.id())
             .map(PublishedWindows::getRowCount)
             .orElse(0L),
-        log.map(StateLog::getByteCount).orElse(0L),
-        log.filter(found -> found.getHolders().isLoading()).isPresent());
+        log.map(StateLog::getByteCount).orElse(0L) + steps.map(EventSteps::getByteCount).orElse(0L),
+        log.filter(found -> found.getHolders().isLoading()).isPresent(),
+        steps.map(EventSteps::getLateCount));
   }
 
   private static List<WaitingView> readWaitingViews(SequencerState state, List<NodeStatus> nodes) {
@@ -117,7 +131,7 @@ final class StatusReader {
       for (Stall stall : node.report().stalls()) {
         stall.viewIds().stream()
             .filter(viewId -> state.getWaitingViews().contains(new OutputId.Rows(viewId)))
-            .flatMap(viewId -> state.getCatalog().findView(viewId).stream())
+            .flatMap(viewId -> state.getCatalog().findView(Collector.getViewId(viewId)).stream())
             .forEach(
                 view ->
                     waitingViews.add(new WaitingView(view.name(), node.member().nodeId(), stall)));
@@ -151,6 +165,10 @@ final class StatusReader {
   }
 
   private static long getDelayMillis(SequencerState state, ViewDefinition view, long nowMillis) {
+    Optional<EventSteps> steps = state.getWindows().findEventSteps(view.getOutputId());
+    if (steps.isPresent()) {
+      return steps.get().getDelayMillis(nowMillis);
+    }
     long latestDelay =
         state
             .getResults()

@@ -22,6 +22,7 @@ import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SourcePosition;
 import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.Watermark;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -153,10 +154,11 @@ final class FakeNode implements NodeService {
                     150,
                     List.of(
                         Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")),
-                    Optional.empty())),
+                    Optional.empty(),
+                    Optional.of(new ClusterStatus.WatermarkStatus(1000, Watermark.Mode.IDLE)))),
             List.of(
                 new ClusterStatus.ViewStatus(
-                    "totals", List.of("pane", "aggregate"), 150, 7, 4096, false)),
+                    "totals", List.of("pane", "aggregate"), 150, 7, 4096, false, Optional.of(3L))),
             List.of(
                 new ClusterStatus.WaitingView(
                     "totals",

@@ -9,6 +9,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.checker.InvariantViolation;
 import dev.spillway.simulator.cluster.Cluster;
+import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.FaultInjector;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
@@ -44,6 +45,9 @@ public final class Simulation {
   private final List<Runnable> startActions = new ArrayList<>();
   private long lastArrivalMillis;
 
+  /** The greatest event time that is not far in the future. */
+  private long lastEventMillis;
+
   /** What a run did. Equal seeds give equal summaries. */
   public record Summary(
       long fingerprint,
@@ -77,6 +81,12 @@ public final class Simulation {
               @Override
               public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
                 lastArrivalMillis = Math.max(lastArrivalMillis, answer.arrivalMillis());
+                for (Batch.Event event : batch.events()) {
+                  if (event.timeMillis()
+                      <= answer.arrivalMillis() + EventTimeView.MAX_LEAD_MILLIS) {
+                    lastEventMillis = Math.max(lastEventMillis, event.timeMillis());
+                  }
+                }
               }
             });
   }
@@ -192,8 +202,10 @@ public final class Simulation {
     Catalog catalog = world.scenario().schema().getCatalog();
     for (Subscriber reader : subscribers) {
       if (lastArrivalMillis > 0
-          && catalog.findView(reader.getStreamId()).isPresent()
-          && !reader.hasRead(lastArrivalMillis)) {
+          && catalog
+              .findView(reader.getStreamId())
+              .filter(view -> !reader.hasRead(getLastInputMillis(view)))
+              .isPresent()) {
         return Optional.of("the last window of view " + reader.getStreamId() + " is not read");
       }
     }
@@ -210,6 +222,12 @@ public final class Simulation {
       }
     }
     return Optional.empty();
+  }
+
+  private long getLastInputMillis(ViewDefinition view) {
+    return view.window().isByEventTime()
+        ? Math.max(lastArrivalMillis, lastEventMillis)
+        : lastArrivalMillis;
   }
 
   private long getNowMillis() {

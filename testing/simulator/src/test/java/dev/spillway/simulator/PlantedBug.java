@@ -5,6 +5,7 @@ import dev.spillway.simulator.cluster.Schema;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeTransform;
+import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -73,7 +74,7 @@ enum PlantedBug {
   PANES_COMMITTED_LATE(
       "dataflow.merge.GroupMerge",
       "applyState",
-      prependToCall("endMillis", PlantedBug::replaceIntervalByWindow),
+      prependToCall("isClosed", PlantedBug::replaceIntervalByWindow),
       "KeptProgress: a long view has not committed"),
 
   /** A pane's result is released together with its input. */
@@ -180,12 +181,16 @@ enum PlantedBug {
     code.iload(1).aload(0).getfield(keyGroups, "count", ConstantDescs.CD_int).irem().ireturn();
   }
 
+  /** The interval is below a long on the stack. */
   private static void replaceIntervalByWindow(CodeBuilder code) {
+    int slot = code.allocateLocal(TypeKind.LONG);
+    code.lstore(slot);
     String packageName = "dev.spillway.log.state";
     code.invokevirtual(
         ClassDesc.of(packageName, "PendingInterval"),
         "getWindow",
         MethodTypeDesc.of(ClassDesc.of(packageName, "PendingWindow")));
+    code.lload(slot);
   }
 
   private static CodeTransform prependToCall(String calleeName, Consumer<CodeBuilder> prefix) {

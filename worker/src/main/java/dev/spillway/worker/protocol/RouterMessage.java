@@ -109,6 +109,7 @@ public sealed interface RouterMessage {
           writer.writeInt(entry.getKey()).writeString(entry.getValue());
         }
       }
+      writer.writeVarLong(range.watermarkMillis());
     }
 
     private static BatchRange readRange(WireReader descriptors, ByteBuffer batch) {
@@ -121,7 +122,8 @@ public sealed interface RouterMessage {
             descriptors.readVarInt(),
             descriptors.readVarInt(),
             descriptors.readVarInt(),
-            descriptors.readBoolean() ? readPoisonReasons(descriptors) : null);
+            descriptors.readBoolean() ? readPoisonReasons(descriptors) : null,
+            descriptors.readVarLong());
       } catch (IllegalArgumentException e) {
         throw new FormatException("invalid record range: " + e.getMessage());
       }

@@ -101,6 +101,7 @@ final class CatalogJson {
             .put("window_ms", view.window().stepMillis())
             .put("window_kind", view.window().kind().name().toLowerCase(Locale.ROOT))
             .put("window_size_ms", view.window().sizeMillis())
+            .put("window_time", view.window().isByEventTime() ? "event" : "arrival")
             .put("sql", view.sql())
             .put(
                 "effective_time",

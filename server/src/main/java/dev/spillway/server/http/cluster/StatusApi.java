@@ -15,6 +15,7 @@ import dev.spillway.server.api.ClusterStatus.TableProducers;
 import dev.spillway.server.api.ClusterStatus.TableStatus;
 import dev.spillway.server.api.ClusterStatus.ViewStatus;
 import dev.spillway.server.api.ClusterStatus.WaitingView;
+import dev.spillway.server.api.ClusterStatus.WatermarkStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.Precondition;
@@ -170,6 +171,20 @@ public final class StatusApi {
         .put(
             "skipped_change_count",
             table.rows().map(ClusterStatus.StoredRows::skippedRecordCount).orElse(null))
+        .put(
+            "watermark",
+            table
+                .watermark()
+                .map(WatermarkStatus::timeMillis)
+                .filter(millis -> millis > 0)
+                .map(Json::formatTime)
+                .orElse(null))
+        .put(
+            "watermark_mode",
+            table
+                .watermark()
+                .map(watermark -> watermark.mode().name().toLowerCase(Locale.ROOT))
+                .orElse(null))
         .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
         .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));
   }
@@ -181,7 +196,8 @@ public final class StatusApi {
             .put("delay_ms", view.delayMillis())
             .put("row_count", view.rowCount())
             .put("state_bytes", view.stateBytes())
-            .put("loading_state", view.isLoadingState());
+            .put("loading_state", view.isLoadingState())
+            .put("late_event_count", view.lateEventCount().orElse(null));
     view.stages().forEach(json.putArray("stages")::add);
     return json;
   }

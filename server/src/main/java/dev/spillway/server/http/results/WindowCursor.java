@@ -106,6 +106,10 @@ final class WindowCursor implements Subscription.Cursor {
   }
 
   private void checkRetained(WindowRange retained) {
+    // A view by event time is at 0 until its first events have decided where its windows begin.
+    if (nextStartMillis == 0 && writer.isByEventTime()) {
+      nextStartMillis = retained.startMillis();
+    }
     if (nextStartMillis < retained.startMillis()) {
       throw new ApiException(
           410,

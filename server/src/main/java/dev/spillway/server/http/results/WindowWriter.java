@@ -113,6 +113,10 @@ final class WindowWriter {
         .orElse(this);
   }
 
+  boolean isByEventTime() {
+    return view.window().isByEventTime();
+  }
+
   /** Reads the first page, or sorts, so that most failures come before any byte is sent. */
   PreparedWindow prepareWindow(Window window, WindowRange published) {
     return new PreparedWindow(window, published);

@@ -2,6 +2,7 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.StreamViews;
 import dev.spillway.simulator.workload.Batch;
@@ -59,7 +60,9 @@ final class ExactResults implements Checker {
 
   @Override
   public void onRowsRead(PublishedWindows window, int partition, List<String> rows) {
-    rowsByWindow.computeIfAbsent(window, _ -> new TreeMap<>()).put(partition, rows);
+    if (EventTimeView.find(window.outputName()).isEmpty()) {
+      rowsByWindow.computeIfAbsent(window, _ -> new TreeMap<>()).put(partition, rows);
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class History {
             new ExactResults(schema, rows),
             new OrderedWindows(schema),
             new WholeWindows(),
+            new EventTimeResults(),
             rows,
             new RetainedInput(schema),
             new HonestRefusal(),

@@ -123,7 +123,7 @@ final class KeptProgress implements Checker {
         .stream()
         .takeWhile(
             second ->
-                schema.getCatalog().views().stream()
+                schema.listArrivalViews().stream()
                     .filter(view -> view.tableId() == slice.tableId())
                     .filter(view -> view.windowMillis() <= SECOND_MILLIS)
                     .allMatch(view -> isPublished(state, view, (second + 1) * SECOND_MILLIS - 1)))

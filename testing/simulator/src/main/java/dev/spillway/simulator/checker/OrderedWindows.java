@@ -81,7 +81,7 @@ final class OrderedWindows implements Checker {
     windowsByOutput.forEach(
         (outputId, windows) -> {
           PublishedWindows first = windows.firstEntry().getValue();
-          if (schema.getCatalog().findView(outputId).isPresent()
+          if (schema.listArrivalViews().stream().anyMatch(view -> view.id() == outputId)
               && first.startMillis()
                   > firstArrivalByTable.getOrDefault(schema.getTableId(first), Long.MAX_VALUE)) {
             throw new InvariantViolation(

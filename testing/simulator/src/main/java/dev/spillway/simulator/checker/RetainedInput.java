@@ -76,7 +76,7 @@ final class RetainedInput implements Checker {
 
   private boolean isNeeded(@Nullable Arrival arrival) {
     return arrival != null
-        && schema.getCatalog().views().stream()
+        && schema.listArrivalViews().stream()
             .anyMatch(
                 view ->
                     view.tableId() == arrival.tableId()

@@ -101,7 +101,7 @@ public enum LongView {
             });
   }
 
-  private static String formatInterval(long millis) {
+  static String formatInterval(long millis) {
     return "INTERVAL '%d.%03d' SECOND".formatted(millis / 1000, millis % 1000);
   }
 }

@@ -54,6 +54,9 @@ public record Scenario(
   /** The seeds from this one on have materialized views without an aggregate. */
   public static final long FIRST_ROW_STREAM_SEED = 20_000_000_000_000L;
 
+  /** The seeds from this one on have views by event time, and events that are out of order. */
+  public static final long FIRST_EVENT_TIME_SEED = 10_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -227,7 +230,7 @@ public record Scenario(
         faults,
         pick(random, List.of(150, 500, 1500)),
         random.nextInt(12) == 0
-            ? 20_000
+            ? pickSchema(seed).getLongRunMillis()
             : random.nextInt(2000, 6000) + (seed >= FIRST_KEYED_TABLE_SEED ? 8000 : 0),
         pick(random, List.of(LogConfig.Timing.DEFAULT, LogConfig.Timing.DEFAULT, SHORT_TIMEOUTS)),
         pickSchema(seed),
@@ -242,6 +245,9 @@ public record Scenario(
   private static Schema pickSchema(long seed) {
     if (seed >= FIRST_ROW_STREAM_SEED) {
       return Schema.ROW_STREAMS;
+    }
+    if (seed >= FIRST_EVENT_TIME_SEED) {
+      return Schema.EVENT_TIME;
     }
     if (seed >= FIRST_KEYED_TABLE_SEED) {
       return seed >= FIRST_JOINED_EVENTS_SEED ? Schema.JOINED_EVENTS : Schema.KEYED_TABLE;

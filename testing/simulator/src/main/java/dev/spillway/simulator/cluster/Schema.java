@@ -271,6 +271,14 @@ public final class Schema {
   public static final Schema ROW_STREAMS =
       new Schema(SCRIPT + CREATE_FUNCTION + StreamViews.SCRIPT, StreamViews.CHANGES);
 
+  /** {@link #BASIC} and the views of {@link EventTimeView}. */
+  public static final Schema EVENT_TIME =
+      new Schema(
+          addEventTime(SCRIPT).replace("'format' = 'json'", EventTimeView.OPTION)
+              + CREATE_FUNCTION
+              + EventTimeView.createScript(),
+          EventTimeView.createChanges());
+
   /** The id of table {@code prices}. */
   public static final int KEYED_TABLE_ID =
       KEYED_TABLE.getCatalog().findTable("prices").orElseThrow().id();
@@ -310,6 +318,20 @@ public final class Schema {
     return getCatalog().views().stream().anyMatch(view -> !Projection.collect(view).isEmpty());
   }
 
+  /** Returns whether the events of table {@code events} have a time. */
+  public boolean hasEventTime() {
+    return getCatalog().tables().getFirst().watermark().isPresent();
+  }
+
+  /** Returns the views of {@link #getCatalog} whose windows are those of the arrival time. */
+  public List<ViewDefinition> listArrivalViews() {
+    return getCatalog().views().stream().filter(view -> !view.window().isByEventTime()).toList();
+  }
+
+  private static String addEventTime(String script) {
+    return script.replace("arrival_time AS", EventTimeView.COLUMNS + "arrival_time AS");
+  }
+
   /** Returns the id of the table whose input is in {@code windows}. */
   public int getTableId(PublishedWindows windows) {
     Catalog catalog = catalogVersions.get(1);
@@ -343,6 +365,11 @@ public final class Schema {
         : 1;
   }
 
+  /** Returns the load of a long run. With event time, a new aggregate takes a minute to apply. */
+  int getLongRunMillis() {
+    return hasEventTime() ? 75_000 : 20_000;
+  }
+
   /** Returns whether a view calls the {@link UnreliableFunction}. */
   public static boolean hasFunction(String viewName) {
     return viewName.startsWith("unreliable_");
@@ -353,7 +380,7 @@ public final class Schema {
     if (StreamViews.contains(viewName)) {
       return StreamViews.computeRows(viewName, events).stream().sorted().toList();
     }
-    boolean isTotals = viewName.equals("totals") || viewName.equals("running_totals");
+    boolean isTotals = viewName.equals("totals") || viewName.endsWith("running_totals");
     Map<Integer, List<Event>> groups = new TreeMap<>();
     for (Event event : events) {
       if (!event.isMalformed()) {
@@ -389,7 +416,11 @@ public final class Schema {
     SqlPlanner planner = new SqlPlanner(Schema.class.getClassLoader());
     Catalog deployed = planner.apply(Catalog.EMPTY, script);
     Catalog extended = planner.apply(deployed, CREATE_TEMPORARY_VIEW + REPLACE_VIEWS + changes);
+    String replacement =
+        deployed.tables().getFirst().watermark().isEmpty()
+            ? REPLACE_TABLE
+            : addEventTime(REPLACE_TABLE).replace(";", " WITH (" + EventTimeView.OPTION + ");");
     return List.of(
-        deployed, extended, planner.apply(extended, "DROP VIEW temporary_view;" + REPLACE_TABLE));
+        deployed, extended, planner.apply(extended, "DROP VIEW temporary_view;" + replacement));
   }
 }

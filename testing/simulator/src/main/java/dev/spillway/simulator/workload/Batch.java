@@ -2,6 +2,7 @@ package dev.spillway.simulator.workload;
 
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.ProducerKey;
+import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * record holds the id, so that checkers can find a batch on a disk.
  */
 public record Batch(int id, List<Event> events, ProducerBatch request) {
+
   private static final long MARKER = 0x7E42_4154_4348_237EL;
   private static final int MARKER_BYTES = Long.BYTES + Integer.BYTES;
   private static final int MAX_EVENT_COUNT = 6;
@@ -32,10 +34,17 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
    * One event. Amounts are large random numbers, so a sum identifies the events that it covers.
    *
    * @param isMalformed whether the event is sent as invalid JSON, and so is a dead letter
+   * @param timeMillis its event time, or {@link #NO_TIME}
    */
-  public record Event(int product, long amount, boolean isMalformed) {
+  public record Event(int product, long amount, boolean isMalformed, long timeMillis) {
+    public static final long NO_TIME = -1;
+
     /** The amount of a tombstone, which deletes its product from a keyed table. */
     public static final long DELETED = -1;
+
+    public Event(int product, long amount, boolean isMalformed) {
+      this(product, amount, isMalformed, NO_TIME);
+    }
 
     private SimpleRecord toRecord(byte @Nullable [] key) {
       return amount == DELETED
@@ -44,7 +53,9 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
     }
 
     private byte[] encode() {
-      String json = "{\"product\":" + product + ",\"amount\":" + amount + (isMalformed ? "" : "}");
+      String time = timeMillis == NO_TIME ? "" : ",\"millis\":" + timeMillis;
+      String json =
+          "{\"product\":" + product + ",\"amount\":" + amount + time + (isMalformed ? "" : "}");
       return json.getBytes(StandardCharsets.UTF_8);
     }
   }
@@ -61,6 +72,23 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
               : new Event(0, random.nextLong(1L << 40), false));
     }
     return create(id, tableId, key, partition, events);
+  }
+
+  /** Returns a copy whose events have times around {@code nowMillis}. A few are late or invalid. */
+  Batch withEventTimes(long nowMillis, RandomGenerator random) {
+    List<Event> timed = new ArrayList<>();
+    for (Event event : events) {
+      long timeMillis =
+          switch (random.nextInt(60)) {
+            case 0 -> Event.NO_TIME;
+            case 1 -> nowMillis + 3_600_000;
+            case 2 -> nowMillis + random.nextLong(1500);
+            case 3, 4, 5, 6 -> nowMillis - random.nextLong(5000);
+            default -> nowMillis - random.nextLong(EventTimeView.DELAY_MILLIS / 2);
+          };
+      timed.add(new Event(event.product, event.amount, event.isMalformed, timeMillis));
+    }
+    return create(id, getTableId(), request.key(), request.partition(), timed);
   }
 
   /** Returns changes of a keyed table. The first one, whose key is the marker, is no deletion. */

@@ -76,6 +76,13 @@ public final class Producer implements Client {
           world.scenario().schema().isKeyed(tableId)
               ? Batch.generateChanges(id, tableId, createKey(id), partition, world.random())
               : Batch.generate(id, tableId, createKey(id), partition, world.random());
+      if (world.scenario().schema().hasEventTime()) {
+        // Producers of odd seeds are behind, so that the events decide the watermark and not the
+        // clock.
+        batch =
+            batch.withEventTimes(
+                world.getTrueWallMillis() - world.scenario().seed() % 2 * 3000, world.random());
+      }
       batchCount++;
       eventCount += batch.events().size();
       deliveries.add(new Delivery(batch));

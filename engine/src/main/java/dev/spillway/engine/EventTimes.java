@@ -1,0 +1,105 @@
+package dev.spillway.engine;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a {@link dev.spillway.engine.plan.Collector} has found in a set of records, apart from their
+ * groups. It is part of the contribution to the first key group.
+ *
+ * @param greatestMillis the greatest event time that is not far in the future, or 0
+ * @param oldestBatchMillis the least of the batches' greatest event times, or the highest long. It
+ *     omits the batches that are wholly behind the watermark
+ * @param lateCount the records whose step had closed
+ * @param steps in time order
+ */
+public record EventTimes(
+    long greatestMillis, long oldestBatchMillis, long lateCount, List<StepCount> steps) {
+  public static final EventTimes NONE = new EventTimes(0, Long.MAX_VALUE, 0, List.of());
+
+  private static final int MAX_NUMBER_BYTES = 10;
+
+  /**
+   * The records that the receipts of one step count. A dead letter without a usable event time
+   * counts in the step of the watermark.
+   *
+   * @param recordCount includes the dead letters
+   */
+  public record StepCount(long startMillis, long recordCount, long deadLetterCount) {
+    public StepCount add(StepCount other) {
+      return new StepCount(
+          startMillis, recordCount + other.recordCount, deadLetterCount + other.deadLetterCount);
+    }
+
+    public void writeTo(WireWriter writer) {
+      writer.writeVarLong(startMillis).writeVarLong(recordCount).writeVarLong(deadLetterCount);
+    }
+
+    public static StepCount readFrom(WireReader reader) {
+      return new StepCount(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+    }
+  }
+
+  /** The union of disjoint sets of records. */
+  static final class Builder {
+    private final Map<Long, StepCount> stepsByStart = new TreeMap<>();
+    private long greatestMillis;
+    private long oldestBatchMillis = Long.MAX_VALUE;
+    private long lateCount;
+
+    void addAll(EventTimes other) {
+      addTimes(other.greatestMillis, other.oldestBatchMillis);
+      addLateRecords(other.lateCount);
+      for (StepCount step : other.steps) {
+        addStep(step);
+      }
+    }
+
+    void addTimes(long addedGreatestMillis, long addedOldestBatchMillis) {
+      greatestMillis = Math.max(greatestMillis, addedGreatestMillis);
+      oldestBatchMillis = Math.min(oldestBatchMillis, addedOldestBatchMillis);
+    }
+
+    void addLateRecords(long count) {
+      lateCount += count;
+    }
+
+    void addStep(StepCount step) {
+      StepCount earlier = stepsByStart.get(step.startMillis);
+      stepsByStart.put(step.startMillis, earlier == null ? step : earlier.add(step));
+    }
+
+    EventTimes build() {
+      return new EventTimes(
+          greatestMillis, oldestBatchMillis, lateCount, List.copyOf(stepsByStart.values()));
+    }
+  }
+
+  /** Returns whether it equals {@link #NONE}, as that of any other output than a collector does. */
+  public boolean isEmpty() {
+    return greatestMillis == 0 && oldestBatchMillis == Long.MAX_VALUE && steps.isEmpty();
+  }
+
+  int getMaxEncodedBytes() {
+    return 3 * MAX_NUMBER_BYTES * (2 + steps.size());
+  }
+
+  public void writeTo(WireWriter writer) {
+    writer.writeVarLong(greatestMillis).writeVarLong(oldestBatchMillis);
+    writer.writeVarLong(lateCount).writeVarInt(steps.size());
+    for (StepCount step : steps) {
+      step.writeTo(writer);
+    }
+  }
+
+  public static EventTimes readFrom(WireReader reader) {
+    return new EventTimes(
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readVarLong(),
+        reader.readList(StepCount::readFrom));
+  }
+}
