@@ -734,7 +734,7 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [id, name, table, window_ms, window_kind, window_size_ms, sql, effective_time, ranked, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, window_kind, window_size_ms, window_time, sql, effective_time, ranked, rank_column, key_columns, columns]
       properties:
         id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
@@ -742,6 +742,7 @@ components:
         window_ms: {type: integer, description: "From one window's end to the next: the step."}
         window_kind: {enum: [tumble, hop, cumulate]}
         window_size_ms: {type: integer, description: The length of the longest window.}
+        window_time: {enum: [arrival, event]}
         sql: {type: string}
         effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
         ranked: {type: boolean, description: Whether the view is a top-k.}
@@ -805,12 +806,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, delay_ms, stored_bytes, skipped_change_count, refusal_cause, refusal_reason]
+            required: [name, delay_ms, stored_bytes, skipped_change_count, watermark, watermark_mode, refusal_cause, refusal_reason]
             properties:
               name: {type: string}
               delay_ms: {$ref: "#/components/schemas/Count"}
               stored_bytes: {type: [integer, "null"], description: One copy of a keyed table's rows.}
               skipped_change_count: {type: [integer, "null"], description: The lost changes of a keyed table that were skipped.}
+              watermark: {type: [string, "null"], format: date-time, description: Present if the table has had input and has a view by event time.}
+              watermark_mode: {enum: [no_input, event_time, idle, backlog, source, null], description: What the watermark follows or waits for.}
               refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -818,13 +821,14 @@ components:
           type: array
           items:
             type: object
-            required: [name, delay_ms, row_count, state_bytes, loading_state, stages]
+            required: [name, delay_ms, row_count, state_bytes, loading_state, late_event_count, stages]
             properties:
               name: {type: string}
               delay_ms: {$ref: "#/components/schemas/Count"}
               row_count: {type: integer, description: Of the latest window or step.}
               state_bytes: {type: integer, description: The stored size of one copy of a long window's state.}
               loading_state: {type: boolean, description: Whether an owner or standby is still loading that state.}
+              late_event_count: {type: [integer, "null"], description: "The events whose step had closed, in a view by event time."}
               stages: {type: array, items: {type: string}}
         waiting_views:
           type: array

@@ -29,6 +29,9 @@ public record ResultHeader(
     int generation,
     int partition,
     Optional<StepBlocks.Summary> steps) {
+  private static final int LAST_CHUNK_FLAG = 1;
+  private static final int STEPS_FLAG = 2;
+
   public ResultHeader(
       IntervalId intervalId,
       int group,
@@ -87,27 +90,32 @@ public record ResultHeader(
 
   static ResultHeader readFrom(WireReader reader) {
     boolean isVersion3 = reader.getVersion() == 3;
+    IntervalId intervalId = IntervalId.readFrom(reader);
+    int group = reader.readVarInt();
+    int chunkIndex = reader.readVarInt();
+    int flags = reader.readByte();
     return new ResultHeader(
-        IntervalId.readFrom(reader),
-        reader.readVarInt(),
-        reader.readVarInt(),
-        reader.readBoolean(),
+        intervalId,
+        group,
+        chunkIndex,
+        (flags & LAST_CHUNK_FLAG) != 0,
         reader.readVarInt(),
         reader.readVarLong(),
         reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarInt(),
         reader.getVersion() > 4 ? reader.readVarInt() : 0,
-        reader.getVersion() > 8
-            ? reader.readOptional(StepBlocks.Summary::readFrom)
-            : Optional.empty());
+        (flags & STEPS_FLAG) == 0
+            ? Optional.empty()
+            : Optional.of(StepBlocks.Summary.readFrom(reader)));
   }
 
   void writeTo(WireWriter writer) {
     intervalId.writeTo(writer);
-    writer.writeVarInt(group).writeVarInt(chunkIndex).writeBoolean(isLastChunk);
+    writer.writeVarInt(group).writeVarInt(chunkIndex);
+    writer.writeByte((isLastChunk ? LAST_CHUNK_FLAG : 0) | (steps.isPresent() ? STEPS_FLAG : 0));
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
     writer.writeVarLong(deadLetterDigest).writeVarInt(generation).writeVarInt(partition);
-    writer.writeOptional(steps, StepBlocks.Summary::writeTo);
+    steps.ifPresent(summary -> summary.writeTo(writer));
   }
 }

@@ -57,7 +57,12 @@ class SimulationTest {
     runSeeds(Scenario.FIRST_ROW_STREAM_SEED, 8);
   }
 
-  private static void runSeeds(long firstSeed, int seedCount) {
+  @Test
+void everyInvariantHoldsForEventTime() {
+runSeeds(Scenario.FIRST_EVENT_TIME_SEED, 6);
+}
+
+private static void runSeeds(long firstSeed, int seedCount) {
     int threadCount = Runtime.getRuntime().availableProcessors();
     Campaign.Result result = Campaign.run(firstSeed, seedCount, threadCount, (_, _) -> {});
 

@@ -1,0 +1,197 @@
+package dev.spillway.systemtest.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Views by event time on real processes, with a stock producer and the HTTP API. */
+class EventTimeIT {
+  private static final String VIEW =
+      """
+      CREATE OR REPLACE VIEW %s AS SELECT window_start, window_end, seller, SUM(id) AS id_sum
+      FROM TABLE(%s) GROUP BY window_start, window_end, seller;
+      """;
+  private static final String SECONDS =
+      "TUMBLE(TABLE sales, DESCRIPTOR(sale_time), INTERVAL '1' SECOND)";
+  private static final String SCRIPT =
+      """
+      CREATE TABLE sales (id BIGINT, seller INT, millis BIGINT,
+        sale_time AS TO_TIMESTAMP_LTZ(millis, 3),
+        WATERMARK FOR sale_time AS sale_time - INTERVAL '2' SECOND)
+      WITH ('scan.watermark.idle-timeout' = '%s');
+      """
+          + VIEW.formatted("seconds", SECONDS)
+          + VIEW.formatted(
+              "sliding",
+              "HOP(TABLE sales, DESCRIPTOR(sale_time), INTERVAL '0.5' SECOND, INTERVAL '3' SECOND)")
+          + VIEW.formatted(
+              "growing",
+              "CUMULATE(TABLE sales, DESCRIPTOR(sale_time), INTERVAL '1' SECOND, INTERVAL '1' MINUTE)");
+  private static final List<String> VIEWS = List.of("seconds", "sliding", "growing");
+  private static final int SELLER_COUNT = 7;
+
+  /** The sales that must be in their windows. */
+  private final List<Sale> sales = new CopyOnWriteArrayList<>();
+
+  @TempDir Path directory;
+
+  private record Sale(long id, long timeMillis) {
+    String toJson() {
+      return "{\"id\":%d,\"seller\":%d,\"millis\":%d}".formatted(id, id % SELLER_COUNT, timeMillis);
+    }
+  }
+
+  @Test
+  void historyIsWindowedAndInvalidTimesAreDeadLetters() throws Exception {
+    long startMillis = Instant.parse("2024-03-01T10:00:00Z").toEpochMilli();
+    try (LocalCluster cluster = defineCluster("1 h").withNodes(1).start();
+        var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
+      for (int index = 0; index < 200; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    "sales", addSale(startMillis + 100L * index + index * 7919 % 1900)));
+      }
+      producer
+          .send(
+              new ProducerRecord<>(
+                  "sales", new Sale(-1, System.currentTimeMillis() + 3_600_000).toJson()))
+          .get();
+      producer.send(new ProducerRecord<>("sales", "{\"id\":-2}")).get();
+      readWindows(cluster, "seconds", startMillis + 18_000);
+      assertThat(getMillis(cluster.getStatus().at("/tables/0"), "watermark"))
+          .isBetween(startMillis + 18_000, startMillis + 20_000);
+
+      producer.send(new ProducerRecord<>("sales", new Sale(-3, startMillis + 5000).toJson())).get();
+      producer.send(new ProducerRecord<>("sales", addSale(startMillis + 90_000))).get();
+
+      VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, startMillis + 80_000)));
+      List<JsonNode> receipts = readWindows(cluster, "seconds", startMillis + 80_000);
+      assertThat(EventTable.sumMember(receipts, "acknowledged_count")).isEqualTo(203);
+      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 9))
+          .filteredOn(row -> row.path("view").asText().equals("seconds"))
+          .map(row -> row.path("reason").asText())
+          .satisfiesExactlyInAnyOrder(
+              reason -> assertThat(reason).contains("far in the future"),
+              reason -> assertThat(reason).contains("NULL"),
+              reason -> assertThat(reason).contains("late event: 2024-03-01T10:00:05Z"));
+      assertThat(cluster.getStatus().at("/views/0/late_event_count").asLong()).isOne();
+    }
+  }
+
+  @Test
+  void noEventIsLateAfterAKillOrAnOutageAndAnIdleTableCloses() throws Exception {
+    try (LocalCluster cluster = defineCluster("4s").start()) {
+      Map<String, Object> settings = Map.of("delivery.timeout.ms", Integer.MAX_VALUE);
+      // The second producer returns after the first has sent its whole backlog.
+      Map<String, Object> slowSettings =
+          Map.of("delivery.timeout.ms", Integer.MAX_VALUE, "linger.ms", 1200);
+      try (var fast = EventTable.createProducer(cluster.getBootstrapServers(), settings);
+          var slow = EventTable.createProducer(cluster.getBootstrapServers(), slowSettings);
+          ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        var _ =
+            timer.scheduleAtFixedRate(
+                () ->
+                    List.of(fast, slow)
+                        .forEach(
+                            producer -> {
+                              String sale =
+                                  addSale(System.currentTimeMillis() - sales.size() * 7919L % 300);
+                              var _ = producer.send(new ProducerRecord<>("sales", sale));
+                            }),
+                0,
+                20,
+                TimeUnit.MILLISECONDS);
+        readWindows(cluster, "growing", System.currentTimeMillis() + 1000);
+        cluster.getNode(0).kill();
+        readWindows(cluster, "growing", System.currentTimeMillis());
+        cluster.killAll();
+        cluster.resume();
+        readWindows(cluster, "growing", System.currentTimeMillis());
+      }
+
+      long endMillis = sales.getLast().timeMillis + 1000;
+      VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, endMillis)));
+      assertThat(cluster.getStatus().at("/tables/0/watermark_mode").asText()).isEqualTo("idle");
+    }
+  }
+
+  private LocalCluster.Builder defineCluster(String idleTimeout) throws IOException {
+    return LocalCluster.builder(directory)
+        .withSql(SCRIPT.formatted(idleTimeout))
+        .withOptions("--max-workers", "0");
+  }
+
+  /** Returns the event. */
+  private String addSale(long timeMillis) {
+    sales.add(new Sale(sales.size(), timeMillis));
+    return sales.getLast().toJson();
+  }
+
+  /** Returns all windows, once they reach {@code endMillis}. */
+  private static List<JsonNode> readWindows(LocalCluster cluster, String view, long endMillis) {
+    return await()
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> cluster.getAllWindows(cluster.getNodeCount() - 1, view),
+            page -> getMillis(page, "published_to") >= endMillis)
+        .path("windows")
+        .valueStream()
+        .toList();
+  }
+
+  private void checkWindows(List<JsonNode> windows) {
+    assertThat(sales)
+        .allMatch(sale -> sale.timeMillis >= getMillis(windows.getFirst(), "window_start"));
+    assertThat(windows)
+        .map(window -> getMillis(window, "window_end"))
+        .isSorted()
+        .doesNotHaveDuplicates();
+    for (JsonNode window : windows) {
+      long startMillis = getMillis(window, "window_start");
+      long endMillis = getMillis(window, "window_end");
+      List<Sale> included =
+          sales.stream()
+              .filter(sale -> sale.timeMillis >= startMillis && sale.timeMillis < endMillis)
+              .toList();
+      assertThat(
+              window
+                  .path("rows")
+                  .valueStream()
+                  .collect(
+                      Collectors.toMap(
+                          row -> row.path("seller").asLong(), row -> row.path("id_sum").asLong())))
+          .as("%s", window)
+          .isEqualTo(
+              included.stream()
+                  .collect(
+                      Collectors.groupingBy(
+                          sale -> sale.id % SELLER_COUNT, Collectors.summingLong(Sale::id))));
+      assertThat(
+              window.path("acknowledged_count").asLong()
+                  - window.path("dead_letter_count").asLong())
+          .as("%s", window)
+          .isEqualTo(included.size());
+    }
+  }
+
+  private static long getMillis(JsonNode json, String member) {
+    return Instant.parse(json.path(member).asText()).toEpochMilli();
+  }
+}
