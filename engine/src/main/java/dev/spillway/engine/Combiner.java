@@ -4,6 +4,7 @@ import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;

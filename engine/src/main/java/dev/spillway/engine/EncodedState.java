@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.eventtime.EventTimes;
 import java.nio.ByteBuffer;
 
 /**

@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.aggregate.GroupTables;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.engine.eventtime.StepSummary;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -25,4 +26,4 @@ public record ResultChunk(
     long deadLetterCount,
     long deadLetterDigest,
     int partition,
-    Optional<StepBlocks.Summary> steps) {}
+    Optional<StepSummary> steps) {}

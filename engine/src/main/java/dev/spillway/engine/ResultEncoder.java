@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.eventtime.StepSummary;
 import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -19,11 +20,7 @@ public final class ResultEncoder {
   }
 
   record Piece(
-      ByteBuffer bytes,
-      int rowCount,
-      boolean isLast,
-      int partition,
-      Optional<StepBlocks.Summary> steps) {
+      ByteBuffer bytes, int rowCount, boolean isLast, int partition, Optional<StepSummary> steps) {
     Piece(ByteBuffer bytes, int rowCount, boolean isLast, int partition) {
       this(bytes, rowCount, isLast, partition, Optional.empty());
     }

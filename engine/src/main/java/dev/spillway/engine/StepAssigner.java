@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.expression.Evaluator;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Collector;

@@ -6,6 +6,8 @@ import dev.spillway.engine.aggregate.GroupBlocks;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.aggregate.StepKeyIndex;
+import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.eventtime.StepSummary;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.Iterators;
@@ -22,24 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StepBlocks {
   private static final int FORMAT_VERSION = 1;
-
-  /**
-   * What the sequencer knows of one chunk.
-   *
-   * @param firstStepMillis the start of the step of its first block
-   * @param lastStepMillis that of its last block. Without blocks, it is the lesser of the two
-   * @param eventTimes those of the collector's window in the last chunk of the first key group, and
-   *     otherwise empty
-   */
-  public record Summary(long firstStepMillis, long lastStepMillis, EventTimes eventTimes) {
-    public void writeTo(WireWriter writer) {
-      eventTimes.writeTo(writer.writeVarLong(firstStepMillis).writeVarLong(lastStepMillis));
-    }
-
-    public static Summary readFrom(WireReader reader) {
-      return new Summary(reader.readVarLong(), reader.readVarLong(), EventTimes.readFrom(reader));
-    }
-  }
 
   private record Block(long stepMillis, ByteBuffer groups) {}
 
@@ -109,14 +93,14 @@ public final class StepBlocks {
     }
     if (taken.isEmpty()) {
       return new ResultEncoder.Piece(
-          ByteBuffer.allocate(0), 0, true, 0, Optional.of(new Summary(1, 0, eventTimes)));
+          ByteBuffer.allocate(0), 0, true, 0, Optional.of(new StepSummary(1, 0, eventTimes)));
     }
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeList(
         taken, (block, output) -> output.writeVarLong(block.stepMillis).writeBytes(block.groups));
     boolean isLast = !blocks.hasNext();
-    Summary summary =
-        new Summary(
+    StepSummary summary =
+        new StepSummary(
             taken.getFirst().stepMillis,
             taken.getLast().stepMillis,
             isLast ? eventTimes : EventTimes.NONE);

@@ -6,6 +6,7 @@ import dev.spillway.engine.aggregate.UnnestAggregator;
 import dev.spillway.engine.aggregate.ViewAggregator;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchReader;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.expression.JoinedTables;

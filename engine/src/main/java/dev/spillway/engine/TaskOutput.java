@@ -2,6 +2,7 @@ package dev.spillway.engine;
 
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;

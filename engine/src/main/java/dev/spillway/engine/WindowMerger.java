@@ -5,6 +5,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.aggregate.SortedRuns;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;

@@ -2,7 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.StepBlocks;
+import dev.spillway.engine.eventtime.StepSummary;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.StepAssignment;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The committed windows of one {@link Collector}, as long as an unpublished step has groups in
- * them. They are {@link StateSegment}s of arrival time, whose chunks are {@link StepBlocks}.
+ * them. They are {@link StateSegment}s of arrival time, whose chunks hold groups by step.
  *
  * <p>The invariant: each record of an unpublished step is in exactly one segment, or in the input
  * of a later window of the collector. With a delay of 2 s and steps of 1 s there are about 15
@@ -120,7 +120,7 @@ public final class CollectedLog {
     }
     for (int group = 0; group < segment.keyGroups().count(); group++) {
       for (Command.CommitResult result : interval.getResult(group)) {
-        StepBlocks.Summary steps = result.header().steps().orElseThrow();
+        StepSummary steps = result.header().steps().orElseThrow();
         result
             .chunk()
             .ifPresent(

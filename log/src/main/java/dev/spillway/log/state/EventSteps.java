@@ -2,8 +2,8 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.EventTimes;
-import dev.spillway.engine.EventTimes.StepCount;
+import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.eventtime.EventTimes.StepCount;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.StepAssignment;

@@ -2,7 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.StepBlocks;
+import dev.spillway.engine.eventtime.StepSummary;
 import java.util.Optional;
 
 /**
@@ -28,7 +28,7 @@ public record ResultHeader(
     long deadLetterDigest,
     int generation,
     int partition,
-    Optional<StepBlocks.Summary> steps) {
+    Optional<StepSummary> steps) {
   private static final int LAST_CHUNK_FLAG = 1;
   private static final int STEPS_FLAG = 2;
 
@@ -105,9 +105,7 @@ public record ResultHeader(
         isVersion3 ? 0 : reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarInt(),
         reader.getVersion() > 4 ? reader.readVarInt() : 0,
-        (flags & STEPS_FLAG) == 0
-            ? Optional.empty()
-            : Optional.of(StepBlocks.Summary.readFrom(reader)));
+        (flags & STEPS_FLAG) == 0 ? Optional.empty() : Optional.of(StepSummary.readFrom(reader)));
   }
 
   void writeTo(WireWriter writer) {

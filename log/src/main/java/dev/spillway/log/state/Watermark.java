@@ -2,7 +2,7 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.EventTimes;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.WatermarkDefinition;
 
 /**

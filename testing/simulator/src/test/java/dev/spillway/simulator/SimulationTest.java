@@ -58,11 +58,11 @@ class SimulationTest {
   }
 
   @Test
-void everyInvariantHoldsForEventTime() {
-runSeeds(Scenario.FIRST_EVENT_TIME_SEED, 6);
-}
+  void everyInvariantHoldsForEventTime() {
+    runSeeds(Scenario.FIRST_EVENT_TIME_SEED, 6);
+  }
 
-private static void runSeeds(long firstSeed, int seedCount) {
+  private static void runSeeds(long firstSeed, int seedCount) {
     int threadCount = Runtime.getRuntime().availableProcessors();
     Campaign.Result result = Campaign.run(firstSeed, seedCount, threadCount, (_, _) -> {});
 

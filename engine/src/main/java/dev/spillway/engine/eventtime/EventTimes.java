@@ -1,4 +1,4 @@
-package dev.spillway.engine;
+package dev.spillway.engine.eventtime;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -44,13 +44,13 @@ public record EventTimes(
   }
 
   /** The union of disjoint sets of records. */
-  static final class Builder {
+  public static final class Builder {
     private final Map<Long, StepCount> stepsByStart = new TreeMap<>();
     private long greatestMillis;
     private long oldestBatchMillis = Long.MAX_VALUE;
     private long lateCount;
 
-    void addAll(EventTimes other) {
+    public void addAll(EventTimes other) {
       addTimes(other.greatestMillis, other.oldestBatchMillis);
       addLateRecords(other.lateCount);
       for (StepCount step : other.steps) {
@@ -58,21 +58,21 @@ public record EventTimes(
       }
     }
 
-    void addTimes(long addedGreatestMillis, long addedOldestBatchMillis) {
+    public void addTimes(long addedGreatestMillis, long addedOldestBatchMillis) {
       greatestMillis = Math.max(greatestMillis, addedGreatestMillis);
       oldestBatchMillis = Math.min(oldestBatchMillis, addedOldestBatchMillis);
     }
 
-    void addLateRecords(long count) {
+    public void addLateRecords(long count) {
       lateCount += count;
     }
 
-    void addStep(StepCount step) {
+    public void addStep(StepCount step) {
       StepCount earlier = stepsByStart.get(step.startMillis);
       stepsByStart.put(step.startMillis, earlier == null ? step : earlier.add(step));
     }
 
-    EventTimes build() {
+    public EventTimes build() {
       return new EventTimes(
           greatestMillis, oldestBatchMillis, lateCount, List.copyOf(stepsByStart.values()));
     }
@@ -83,7 +83,7 @@ public record EventTimes(
     return greatestMillis == 0 && oldestBatchMillis == Long.MAX_VALUE && steps.isEmpty();
   }
 
-  int getMaxEncodedBytes() {
+  public int getMaxEncodedBytes() {
     return 3 * MAX_NUMBER_BYTES * (2 + steps.size());
   }
 
