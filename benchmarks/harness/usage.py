@@ -7,7 +7,6 @@ import re
 import time
 from collections import Counter
 from contextlib import contextmanager, suppress
-from functools import partial
 from pathlib import Path
 
 from .threads import run_in_background
@@ -17,30 +16,33 @@ COUNTER_INTERVAL_SECONDS = 2
 
 # The first columns of /proc/stat, in clock ticks.
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+MAX_CPU_LINES_BYTES = 64 << 10
 DISK_BUSY_MILLIS_COLUMN = 12
 
 
 @contextmanager
 def record_usage(path, role):
     """Samples this machine while the block runs, and then writes the samples to `path`."""
-    samples = {"role": role, "cpu_count": os.cpu_count(), "cpu": [], "counters": []}
+    samples = {"role": role, "cpu_count": os.cpu_count(), "counters": []}
     thread_times = _ThreadTimes()
+    cpu_texts = []
 
-    def take_samples(interval_seconds, output, read_sample, has_ended):
-        while not has_ended.wait(interval_seconds):
-            output.append({"time": time.time(), **read_sample()})
+    def sample_cpus(has_ended):
+        # Opening and parsing the file 100 times a second would take 5% of a core.
+        with open("/proc/stat", "rb", buffering=0) as file:
+            while not has_ended.wait(CPU_INTERVAL_SECONDS):
+                text = os.pread(file.fileno(), MAX_CPU_LINES_BYTES, 0)
+                cpu_texts.append((time.time(), text.partition(b"\nintr")[0]))
 
-    def read_counters():
-        return {**_read_device_counters(), **thread_times.read_totals()}
+    def sample_counters(has_ended):
+        while not has_ended.wait(COUNTER_INTERVAL_SECONDS):
+            samples["counters"].append({"time": time.time(), **_read_device_counters(), **thread_times.read_totals()})
 
-    samplers = [
-        partial(take_samples, CPU_INTERVAL_SECONDS, samples["cpu"], _read_cpu_ticks),
-        partial(take_samples, COUNTER_INTERVAL_SECONDS, samples["counters"], read_counters),
-    ]
     try:
-        with run_in_background(samplers):
+        with run_in_background([sample_cpus, sample_counters]):
             yield
     finally:
+        samples["cpu"] = [{"time": seconds, **_parse_cpu_ticks(text)} for seconds, text in cpu_texts]
         path.write_bytes(gzip.compress(json.dumps(samples).encode()))
 
 
@@ -48,8 +50,8 @@ def read_usage(path):
     return json.loads(gzip.decompress(path.read_bytes()))
 
 
-def _read_cpu_ticks():
-    lines = [line.split()[1:] for line in Path("/proc/stat").read_text().splitlines() if line.startswith("cpu")]
+def _parse_cpu_ticks(text):
+    lines = [line.split()[1:] for line in text.splitlines()]
     return {
         "ticks": [int(ticks) for ticks in lines[0][: len(CPU_STATES)]],
         "steal_ticks_by_cpu": [int(line[CPU_STATES.index("steal")]) for line in lines[1:]],
@@ -73,25 +75,35 @@ class _ThreadTimes:
         self._times_by_thread = {}
 
     def read_totals(self):
-        for process in Path("/proc").glob("[0-9]*"):
+        for pid in filter(str.isdigit, os.listdir("/proc")):
             with suppress(OSError):
-                self._read_process(process)
+                self._read_process(pid)
         running, runnable = Counter(), Counter()
         for name, running_nanos, runnable_nanos in self._times_by_thread.values():
             running[name] += running_nanos / 1e9
             runnable[name] += runnable_nanos / 1e9
         return {"running_seconds": running, "runnable_seconds": runnable}
 
-    def _read_process(self, process):
-        command = (process / "cmdline").read_bytes()
-        if not command:
-            process_name = "kernel"
-        elif b"dev.spillway.worker" in command:
-            process_name = "executor"
-        else:
-            process_name = (process / "comm").read_text().strip()
-        for thread in (process / "task").iterdir():
-            # Threads of one pool differ only in their numbers.
-            thread_name = re.sub(r"[-#/ ]+\d.*", "", (thread / "comm").read_text().strip())
-            running_nanos, runnable_nanos, _ = map(int, (thread / "schedstat").read_text().split())
-            self._times_by_thread[thread.name] = (f"{process_name}/{thread_name}", running_nanos, runnable_nanos)
+    def _read_process(self, pid):
+        """Reads the names of only those threads that have run since the last call."""
+        process_name = None
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            directory = f"/proc/{pid}/task/{thread_id}"
+            times = tuple(map(int, _read_file(f"{directory}/schedstat").split()[:2]))
+            if self._times_by_thread.get(thread_id, ())[1:] != times:
+                process_name = process_name or _read_process_name(pid)
+                # Threads of one pool differ only in their numbers.
+                thread_name = re.sub(r"[-#/ ]+\d.*", "", _read_file(f"{directory}/comm").strip())
+                self._times_by_thread[thread_id] = (f"{process_name}/{thread_name}", *times)
+
+
+def _read_process_name(pid):
+    command = _read_file(f"/proc/{pid}/cmdline")
+    if not command:
+        return "kernel"
+    return "executor" if "dev.spillway.worker" in command else _read_file(f"/proc/{pid}/comm").strip()
+
+
+def _read_file(path):
+    with open(path, "rb", buffering=0) as file:
+        return file.read().decode(errors="replace")
