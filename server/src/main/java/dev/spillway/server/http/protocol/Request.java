@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An authorized request with its whole body. Accessors throw {@link ApiException} on bad input. */
 public final class Request {
   private static final long MAX_EPOCH_MILLIS = 253_402_300_800_000L;
+
+  private static final Pattern INT_DIGITS = Pattern.compile("[0-9]{1,10}");
 
   private final long creationNanos = System.nanoTime();
   private final User user;
@@ -111,7 +114,7 @@ public final class Request {
   }
 
   public static int parseInt(String description, String text, int min, int max) {
-    if (text.matches("[0-9]{1,10}") && Long.parseLong(text) >= min && Long.parseLong(text) <= max) {
+    if (INT_DIGITS.matcher(text).matches() && Long.parseLong(text) >= min && Long.parseLong(text) <= max) {
       return Integer.parseInt(text);
     }
     throw ApiException.forInvalidRequest(
