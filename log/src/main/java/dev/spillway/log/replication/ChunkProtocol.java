@@ -66,7 +66,8 @@ public final class ChunkProtocol implements PeerListener {
   void requestStore(int nodeId, DiskRecord chunk) {
     monitor.recordRequest(nodeId, chunk.getKey(), chunk.getSize());
     if (nodeId == localId) {
-      store.write(chunk, () -> onStored(localId, chunk.getKey()));
+      // The peers' chunks arrive about when the own one reaches them, halfway through a transfer.
+      store.write(chunk, monitor.getMeanNanos() / 2, () -> onStored(localId, chunk.getKey()));
     } else {
       long chunkId = chunk.getKey();
       network.send(nodeId, getChannel(chunkId), begin(STORE, chunkId).toBuffer(), chunk.bytes());

@@ -54,6 +54,11 @@ public final class ResponseMonitor {
         + (long) length * NANOS_PER_BYTE;
   }
 
+  /** Returns the mean duration of the recent transfers. */
+  long getMeanNanos() {
+    return (long) meanNanos;
+  }
+
   /** Adds the duration of a completed transfer to the estimate behind {@link #getTimeoutNanos}. */
   void recordDuration(long nanos) {
     double errorNanos = Math.min(nanos, MEMORY_NANOS) - meanNanos;

@@ -7,6 +7,7 @@ import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.ProposalKind;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -31,7 +32,7 @@ public final class ChunkStore {
   /** Larger chunks hold nearly all retained bytes, and reading them would delay a restart. */
   private static final int MAX_RESULT_BYTES_VERIFIED_AT_START = 128 << 10;
 
-  /** Nodes seal input at the same moment. This lets the peers' chunks join the local one's sync. */
+  /** Nodes seal input at the same moment. This lets the chunks of one round share a sync. */
   private static final long INPUT_LINGER_NANOS = 600_000;
 
   private final LogConfig config;
@@ -64,8 +65,7 @@ public final class ChunkStore {
             environment.inputWriter(),
             ProposalKind.INPUT,
             config.segmentBytes(),
-            new SegmentLog.Linger(
-                Math.min(config.seeds().size(), ChunkTable.REPLICA_COUNT), INPUT_LINGER_NANOS),
+            Math.min(config.seeds().size(), ChunkTable.REPLICA_COUNT),
             MAX_QUEUED_INPUT_BYTES);
     results =
         new SegmentLog(
@@ -73,7 +73,7 @@ public final class ChunkStore {
             environment.resultWriter(),
             ProposalKind.RESULT,
             config.segmentBytes(),
-            new SegmentLog.Linger(Integer.MAX_VALUE, 0),
+            Integer.MAX_VALUE,
             MAX_QUEUED_RESULT_BYTES);
     resultCleaner = new SegmentCleaner(results);
     resultPreallocator = new SegmentPreallocator(environment, results, config.segmentBytes());
@@ -138,6 +138,14 @@ public final class ChunkStore {
    * eighth for a small chunk. Senders know this disk's free space too late to ensure that.
    */
   public void write(DiskRecord chunk, Runnable onDurable) {
+    write(chunk, 0, onDurable);
+  }
+
+  /**
+   * As {@link #write(DiskRecord, Runnable)}, for a chunk whose sync need not start for {@code
+   * slackNanos}. Input uses that time to wait for the other chunks of its round.
+   */
+  public void write(DiskRecord chunk, long slackNanos, Runnable onDurable) {
     SegmentLog log = getLog(chunk.getKey());
     ChunkKey key = ChunkKey.of(chunk);
     if (!log.contains(key) && !log.isBeingWritten(key)) {
@@ -151,12 +159,19 @@ public final class ChunkStore {
     }
     log.write(
         chunk,
+        isInput(key.chunkId()) ? computeInputLingerNanos(slackNanos) : 0,
         () -> {
           if (!isInput(key.chunkId())) {
             resultCleaner.addWritten(key);
           }
           onDurable.run();
         });
+  }
+
+  /** A chunk that arrives more than half an interval later belongs to the next round. */
+  private long computeInputLingerNanos(long slackNanos) {
+    long intervalNanos = TimeUnit.MILLISECONDS.toNanos(config.timing().chunkIntervalMillis());
+    return Math.max(INPUT_LINGER_NANOS, Math.min(slackNanos, intervalNanos / 2));
   }
 
   /** The router reads an input chunk once for each table that has batches in it. */

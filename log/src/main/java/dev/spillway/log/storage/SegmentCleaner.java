@@ -123,7 +123,7 @@ final class SegmentCleaner {
   private void moveIfSparse(Optional<DiskRecord> chunk) {
     isReading = false;
     if (chunk.isPresent() && log.isInSparseSegment(activeKey)) {
-      log.append(chunk.get(), this::processNextChunk);
+      log.append(chunk.get(), 0, this::processNextChunk);
     } else {
       processNextChunk();
     }

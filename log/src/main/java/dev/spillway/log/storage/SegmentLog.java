@@ -44,11 +44,6 @@ final class SegmentLog {
   private static final long MIN_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /**
-   * An idle log waits for {@code chunkCount} chunks before it writes, but at most {@code nanos}.
-   */
-  record Linger(int chunkCount, long nanos) {}
-
   private record Location(Segment segment, long position, int size) {}
 
   private record Rescan(Segment segment, long delayNanos, long failureNanos) {}
@@ -63,7 +58,10 @@ final class SegmentLog {
   private final ProposalKind kind;
   private final String prefix;
   private final int segmentBytes;
-  private final Linger linger;
+
+  /** This many waiting chunks end the linger. */
+  private final int fullBatchSize;
+
   private final long maxQueuedBytes;
 
   /** A chunk has several copies only from a restart until its next read. */
@@ -85,6 +83,10 @@ final class SegmentLog {
 
   private boolean isWriting;
   private @Nullable Cancellable lingerTimer;
+
+  /** The earliest end of a linger among the chunks that the writer does not have yet. */
+  private OptionalLong dueNanos = OptionalLong.empty();
+
   private OptionalLong lastFailureMillis = OptionalLong.empty();
 
   /** Writer only. Failures are logged once until a write succeeds. */
@@ -98,14 +100,14 @@ final class SegmentLog {
       Executor writer,
       ProposalKind kind,
       int segmentBytes,
-      Linger linger,
+      int fullBatchSize,
       long maxQueuedBytes) {
     this.environment = environment;
     this.writer = writer;
     this.kind = kind;
     prefix = getSegmentPrefix(kind);
     this.segmentBytes = segmentBytes;
-    this.linger = linger;
+    this.fullBatchSize = fullBatchSize;
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
@@ -236,39 +238,66 @@ final class SegmentLog {
 
   /**
    * Calls {@code onDurable} once the record is synced, or never if the disk fails or is too slow.
+   * It waits up to {@code lingerNanos} for other records that can share its sync.
    */
-  void write(DiskRecord record, Runnable onDurable) {
+  void write(DiskRecord record, long lingerNanos, Runnable onDurable) {
     if (contains(ChunkKey.of(record))) {
       onDurable.run();
     } else {
-      append(record, onDurable);
+      append(record, lingerNanos, onDurable);
     }
   }
 
   /** As {@link #write}, but a record that is stored already moves to the current segment. */
-  void append(DiskRecord record, Runnable onDurable) {
+  void append(DiskRecord record, long lingerNanos, Runnable onDurable) {
     Write pending = writes.get(ChunkKey.of(record));
     if (pending != null) {
       pending.onDurable().add(onDurable);
     } else if (queuedBytes < maxQueuedBytes) {
       writes.put(ChunkKey.of(record), new Write(record, new ArrayList<>(List.of(onDurable))));
       queuedBytes += record.getSize();
-      if (!isWriting) {
-        isWriting = true;
-        lingerTimer = environment.mainLoop().schedule(linger.nanos(), this::startWriting);
-      } else if (lingerTimer != null && writes.size() >= linger.chunkCount()) {
-        lingerTimer.cancel();
+      long endNanos = environment.clock().getMonotonicNanos() + lingerNanos;
+      boolean isEarliest = dueNanos.isEmpty() || endNanos - dueNanos.getAsLong() < 0;
+      if (isEarliest) {
+        dueNanos = OptionalLong.of(endNanos);
+      }
+      if (!isWriting && writes.size() >= fullBatchSize) {
         startWriting();
+      } else if (!isWriting && isEarliest) {
+        startLingerTimer(lingerNanos);
+      }
+    }
+  }
+
+  private void startLingerTimer(long delayNanos) {
+    cancelLingerTimer();
+    lingerTimer = environment.mainLoop().schedule(delayNanos, this::startWriting);
+  }
+
+  private void cancelLingerTimer() {
+    if (lingerTimer != null) {
+      lingerTimer.cancel();
+      lingerTimer = null;
+    }
+  }
+
+  /** Continues with the records that have arrived during a sync. */
+  private void resumeWriting() {
+    isWriting = false;
+    if (dueNanos.isPresent()) {
+      long delayNanos = dueNanos.getAsLong() - environment.clock().getMonotonicNanos();
+      if (delayNanos <= 0 || writes.size() >= fullBatchSize) {
+        startWriting();
+      } else {
+        startLingerTimer(delayNanos);
       }
     }
   }
 
   private void startWriting() {
-    lingerTimer = null;
-    isWriting = !writes.isEmpty();
-    if (!isWriting) {
-      return;
-    }
+    cancelLingerTimer();
+    dueNanos = OptionalLong.empty();
+    isWriting = true;
     List<Write> batch = List.copyOf(writes.values());
     List<Location> locations = new ArrayList<>(batch.size());
     batch.forEach(write -> locations.add(allocate(write.record())));
@@ -349,7 +378,7 @@ final class SegmentLog {
       closeCurrent();
       lastFailureMillis = OptionalLong.of(environment.clock().getMonotonicMillis());
     }
-    startWriting();
+    resumeWriting();
     if (isDurable) {
       batch.forEach(write -> write.onDurable().forEach(Runnable::run));
     }
