@@ -25,6 +25,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -64,12 +65,25 @@ public final class SpillwayCommand {
   private SpillwayCommand() {}
 
   public static void main(String[] arguments) {
-    // The reflection over all other commands would lengthen a node's restart.
-    if (arguments.length > 0 && arguments[0].equals("node")) {
-      CommandLine node = new CommandLine(new NodeCommand()).setCommandName("spillway node");
-      System.exit(configure(node).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
+    // The reflection over all other commands would lengthen the start by a tenth of a second.
+    Class<?> commandClass = arguments.length == 0 ? null : findCommandClass(arguments[0]);
+    if (commandClass != null) {
+      CommandLine command =
+          new CommandLine(commandClass).setCommandName("spillway " + arguments[0]);
+      System.exit(configure(command).execute(Arrays.copyOfRange(arguments, 1, arguments.length)));
     }
     System.exit(configure(new CommandLine(new SpillwayCommand())).execute(arguments));
+  }
+
+  /** Returns null for {@code help}, which needs the other commands, and for an unknown name. */
+  private static @Nullable Class<?> findCommandClass(String name) {
+    for (Class<?> commandClass : SpillwayCommand.class.getAnnotation(Command.class).subcommands()) {
+      if (commandClass != CommandLine.HelpCommand.class
+          && commandClass.getAnnotation(Command.class).name().equals(name)) {
+        return commandClass;
+      }
+    }
+    return null;
   }
 
   private static CommandLine configure(CommandLine commandLine) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -86,6 +87,9 @@ final class ConnectionOptions {
             .connectTimeout(CONNECT_TIMEOUT);
     if (caFile != null) {
       builder.sslContext(createSslContext(caFile));
+    } else if (nodes.stream().allMatch(node -> node.getScheme().equals("http"))) {
+      // The default context would load the JDK's certificates, which takes a fifth of the start.
+      builder.sslContext(new SSLContext(null, null, "none") {}).sslParameters(new SSLParameters());
     }
     return new ApiClient(
         builder.build(), nodes, token, Duration.ofSeconds(timeoutSeconds), diagnostics);

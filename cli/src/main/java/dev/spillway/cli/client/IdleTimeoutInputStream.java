@@ -27,6 +27,10 @@ final class IdleTimeoutInputStream extends FilterInputStream {
 
   @Override
   public int read(byte[] buffer, int offset, int length) throws IOException {
+    // Starting a timer wakes its thread.
+    if (in.available() > 0) {
+      return in.read(buffer, offset, length);
+    }
     CompletableFuture<Boolean> timedOut =
         new CompletableFuture<Boolean>()
             .completeOnTimeout(true, timeout.toMillis(), TimeUnit.MILLISECONDS);

@@ -1,8 +1,8 @@
 package dev.spillway.cli.client;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.server.http.ingest.EventReader;
 import dev.spillway.server.http.ingest.StrictGzipInputStream;
 import java.io.IOException;
@@ -55,6 +55,8 @@ public final class ProduceCommand extends ClientCommand {
       description = "Print no progress.")
   private boolean quiet;
 
+  private final ByteArena eventText = new ByteArena(0);
+  private final JsonCursor eventCursor = new JsonCursor(eventText);
   private long malformedCount;
   private long reportedEventCount;
 
@@ -115,15 +117,11 @@ public final class ProduceCommand extends ClientCommand {
     }
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // EventReader returns heap buffers at array offset 0
-  private static boolean isJsonObject(ByteBuffer event) {
-    try (JsonParser parser =
-        ApiClient.JSON.createParser(event.array(), event.position(), event.remaining())) {
-      return parser.nextToken() == JsonToken.START_OBJECT
-          && parser.skipChildren().nextToken() == null;
-    } catch (IOException malformed) {
-      return false;
-    }
+  private boolean isJsonObject(ByteBuffer event) {
+    eventText.setSize(0);
+    eventText.append(event);
+    long value = eventCursor.validate(eventText.getSliceFrom(0));
+    return value >= 0 && eventCursor.getFirstByte(value) == '{';
   }
 
   private void printProgress(EventSender sender) {

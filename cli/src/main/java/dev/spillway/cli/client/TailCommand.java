@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.cli.client.ApiClient.Idempotency;
+import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.vector.ByteArena;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -192,17 +194,29 @@ public final class TailCommand extends ClientCommand {
       getOutput().println(window);
       return;
     }
-    StringBuilder rows = new StringBuilder(window.length());
+    byte[] bytes = window.getBytes(StandardCharsets.UTF_8);
+    ByteArena text = new ByteArena(bytes.length);
+    text.append(bytes);
+    JsonCursor cursor = new JsonCursor(text);
+    int start = findRowArray(bytes);
+    cursor.open(ByteArena.createSlice(start, bytes.length - start));
+    ByteArena rows = new ByteArena(bytes.length);
+    while (cursor.advance()) {
+      rows.append(text, cursor.getValue());
+      rows.appendByte('\n');
+    }
+    getOutput().append(rows.getString(rows.getSliceFrom(0)));
+  }
+
+  /** Returns the offset of the only array among the members of {@code window}. */
+  private static int findRowArray(byte[] window) throws IOException {
     try (JsonParser parser = ApiClient.JSON.createParser(window)) {
-      parser.nextToken();
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
-        if (token == JsonToken.START_OBJECT) {
-          int start = (int) parser.currentTokenLocation().getCharOffset();
-          int end = (int) parser.skipChildren().currentTokenLocation().getCharOffset() + 1;
-          rows.append(window, start, end).append('\n');
+        if (token == JsonToken.START_ARRAY) {
+          return (int) parser.currentTokenLocation().getByteOffset();
         }
       }
     }
-    getOutput().append(rows);
+    throw new IOException("a window has no rows member");
   }
 }

@@ -114,7 +114,9 @@ public final class Request {
   }
 
   public static int parseInt(String description, String text, int min, int max) {
-    if (INT_DIGITS.matcher(text).matches() && Long.parseLong(text) >= min && Long.parseLong(text) <= max) {
+    if (INT_DIGITS.matcher(text).matches()
+        && Long.parseLong(text) >= min
+        && Long.parseLong(text) <= max) {
       return Integer.parseInt(text);
     }
     throw ApiException.forInvalidRequest(

@@ -18,8 +18,10 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.json.JsonCursor;
 import dev.spillway.engine.json.KeyDecoder;
 import dev.spillway.engine.json.RowText;
+import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.TimeZones;
@@ -113,7 +115,7 @@ class ArchitectureTest {
           "server",
           List.of(DataException.class, KeyDecoder.class, RowText.class),
           "cli",
-          List.of(SqlFile.class),
+          List.of(ByteArena.class, JsonCursor.class, SqlFile.class),
           "worker",
           List.of(BatchRange.class, EvaluationProgress.class));
 
