@@ -90,12 +90,12 @@ Retention must never see those chunks, so keep them in the `OutputState` and not
 
 ### Views over views, and joins of aggregates
 
-Add `StageInput.Output(OutputId)`, and an input that reads the other view's intervals as `PaneReader` reads panes. The upstream graph gains a stage that commits its typed rows. A join lists two such inputs, each keyed by the join key.
+[Inner views](views-over-views.md#joins-and-second-aggregations) were built instead. The draft: add `StageInput.Output(OutputId)`, and an input that reads the other view's intervals as `PaneReader` reads panes. The upstream graph gains a stage that commits its typed rows. A join lists two such inputs, each keyed by the join key.
 The downstream window has no slices: it is created with the upstream one, retains its chunks, and takes `getRecordCount` from it. This costs one commit per level. If the two have the same windows and are deployed together, append the stages to one graph and forward instead.
 
 ### Materialized filters
 
-One `FilterStage(Units)`, `BY_ORIGIN`, whose table is `DeadLetterBlocks` under a neutral name. It precedes the view's dead letters, so it needs the reserved result groups described above.
+[Materialized views](materialized-views.md) says what was built. The draft: one `FilterStage(Units)`, `BY_ORIGIN`, whose table is `DeadLetterBlocks` under a neutral name. It precedes the view's dead letters, so it needs the reserved result groups described above.
 
 ### Event time
 

@@ -11,13 +11,43 @@ A reader must publish exactly what the rows of its upstream view imply, and must
 | **Inline the upstream text** | No runtime code, so hedging, spills and exactly-once are those of any view. Neither view waits for the other | The aggregate is computed for each reader. The chain has one window, aggregation and top-k. A late reader lacks the past of a long window |
 
 Only the last was built. The views of a table share the scan and their equal subexpressions, so a reader adds one group table, its partials and its merge.
-That costs CPU like any further view; the effect on the upstream view's delay under load was not measured. A second aggregation needs the second option.
+That costs CPU like any further view; the effect on the upstream view's delay under load was not measured. A second aggregation needs [more](#joins-and-second-aggregations).
 
 A reader of a long window has its own running state. `LongWindowReaders` refuses one that would not start together with its upstream view. Letting a new view start from a copy of
 the upstream view's state log would lift that limit. If a table's first input commits between that check and the script, the reader's first window has a later `window_start`, as that of any new view.
 
 A reader keeps all aggregates of its upstream view, also those that it does not select. One of them can make a record a dead letter, and the reader must then not count that record either.
 An operator's `skip record` names one view, so it must be repeated for the readers.
+
+## Joins and second aggregations
+
+A join of two aggregations, an aggregation of one, and longer windows over one all need the finished rows of a window as the input of another exchange.
+
+| Option | For | Against |
+|---|---|---|
+| One view whose table has the groups of both sides, and further forwarding stages | No further commit, and one state that restarts as a whole | A view, its slices, its dead letters and its column switches would all need several tables. Longer windows need two levels of state |
+| The inner window's start as a hidden key of the longer window | No runtime code | Each step would aggregate all inner rows of its window again: 86,400 per key for a day of seconds. No `HOP` inside |
+| A stage on the owners that loads typed rows | No JSON | A second scan and partial aggregation on nodes, with its own repartitioning, memory limits, failures and hedging |
+| The right side as a keyed table of one window | Lookups exist | Joins only, string keys, and each owner reads all of it |
+| **The inner view's committed chunks become a closed slice of the reader** | Executors, workers, hedging, spills, panes, running state and dead letters apply unchanged. Any depth, and event time | A round of tasks and a commit per level. Rows are encoded as JSON and parsed again |
+
+Only the last was built. The dataflow changed in three places: a result's header lists its batches, a slice has a close time, and a push is deferred until its slice exists.
+JSON is exact for every scalar type, which the comparison with DuckDB checks for random ones.
+
+Each reader has private inner views, as a filter has its own aggregate. Reading a published view's rows would save that work and give a late reader the past of a long window.
+But two published views that began at different times could then never be joined, and a replacement of one would have to switch the others' readers.
+
+**A join is an aggregation.** With one row on each side, the group of a join key has both, and `MAX` of each column is its value. If one side has several rows per key, each is a group, and sorts directly after its partner.
+It reads the partner's aggregates through an index, so a long string is not copied for each. That also works range by range in a spilled table. Many rows on both sides would need a product that fits no group table, and are refused.
+
+**Finished windows wait in a queue of the reader.** The first design left them unpublished in the inner view until its sibling had caught up. That retains their input, so a stalled UDF on one table would have held the other table's dead letters.
+
+**Both sides restart together** at a replacement, because the whole family switches at one time. After a skip, the other side can already have finished later windows. The join then compares the two window starts, skips what differs, and schedules a common restart.
+
+**A replacement by event time** cannot change an inner aggregation. Each scan switches at a time that follows from its own table's watermark, so rows between those times would belong to neither definition.
+
+The simulator found one deadlock, at seed 21000000000117. After a derived view was replaced by a plain one, the plain windows closed before their derived predecessors.
+Under memory pressure the earliest close runs first, but only an output's oldest intervals request their input. An output's intervals now close in order.
 
 ## The catalog
 

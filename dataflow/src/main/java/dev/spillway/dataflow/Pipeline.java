@@ -216,8 +216,27 @@ final class Pipeline implements Exchange.Receiver {
 
   /** Returns whether the sender has seen a membership or a slice that this node has not. */
   private boolean isAhead(Push push) {
+    return push.epoch > appliedEpoch || push.contributions.stream().anyMatch(this::isAhead);
+  }
+
+  /** Any entry can close the input of a derived view, and several can have the same time. */
+  private boolean isAhead(Contribution contribution) {
     long timeMillis = context.getState().getTimeMillis();
-    return push.epoch > appliedEpoch
-        || push.contributions.stream().anyMatch(entry -> entry.sliceEndMillis() > timeMillis);
+    if (contribution.sliceEndMillis() != timeMillis) {
+      return contribution.sliceEndMillis() > timeMillis;
+    }
+    ContributionId id = contribution.id();
+    return context
+        .getState()
+        .getWindows()
+        .findInterval(id.target().intervalId())
+        .filter(
+            interval ->
+                id.source() instanceof Source.UnitPart part
+                    ? interval.isComplete()
+                        || interval.getSlices().stream()
+                            .anyMatch(slice -> slice.startMillis() == part.sliceStartMillis())
+                    : interval.isClosed(timeMillis))
+        .isEmpty();
   }
 }

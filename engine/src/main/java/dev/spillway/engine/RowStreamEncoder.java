@@ -5,11 +5,13 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.ViewShape.RowStream;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -21,6 +23,11 @@ final class RowStreamEncoder implements RowSink {
   /** The text before the value of each output. */
   private final byte[][] prefixes;
 
+  /** The last value of each TIMESTAMP output and its text. A batch has one arrival time. */
+  private final long[] lastMillis;
+
+  private final byte[][] lastTimeTexts;
+
   private final ByteArena text = new ByteArena(256);
   private List<BatchRange> ranges = List.of();
   private int rangeIndex;
@@ -30,6 +37,8 @@ final class RowStreamEncoder implements RowSink {
   RowStreamEncoder(ViewDefinition view) {
     List<NamedExpression> outputs = view.outputs();
     prefixes = new byte[outputs.size()][];
+    lastMillis = new long[outputs.size()];
+    lastTimeTexts = new byte[outputs.size()][];
     for (int index = 0; index < prefixes.length; index++) {
       text.setSize(0);
       text.appendByte(index == 0 ? '{' : ',');
@@ -60,11 +69,24 @@ final class RowStreamEncoder implements RowSink {
       text.setSize(0);
       for (int column = 0; column < prefixes.length; column++) {
         text.append(prefixes[column]);
-        JsonOutput.appendValue(text, values[RowStream.FIRST_OUTPUT_KEY_INDEX + column], row);
+        appendValue(column, values[RowStream.FIRST_OUTPUT_KEY_INDEX + column], row);
       }
       text.appendByte('}');
       writer.appendRecord(text);
       text.clearAndTrim();
+    }
+  }
+
+  private void appendValue(int column, ValueVector vector, int row) {
+    if (vector.type.kind() != TypeKind.TIMESTAMP || vector.isAbsent(row)) {
+      JsonOutput.appendValue(text, vector, row);
+    } else if (lastTimeTexts[column] != null && lastMillis[column] == vector.values[row]) {
+      text.append(lastTimeTexts[column]);
+    } else {
+      int start = text.getSize();
+      JsonOutput.appendValue(text, vector, row);
+      lastMillis[column] = vector.values[row];
+      lastTimeTexts[column] = Arrays.copyOfRange(text.getArray(), start, text.getSize());
     }
   }
 

@@ -385,6 +385,9 @@ public final class WindowMerger {
   private Function<GroupTable, ViewFinalizer> getFinalizerFactory(
       long windowStart, long windowEnd) {
     ViewDefinition definition = getView();
+    if (runs == null && !hasCandidates) {
+      ((GroupTable) state).linkPartners();
+    }
     return table ->
         new ViewFinalizer(definition, table, windowStart, windowEnd, maxRowBytes, joinedRows);
   }

@@ -1,6 +1,6 @@
 package dev.spillway.log;
 
-import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.backup.SnapshotExchange;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
@@ -145,7 +145,12 @@ public final class ReplicatedLog {
         new PublicationTimer(
             environment.clock(),
             stages,
-            id -> getState().getWindows().findEventSteps(new OutputId.Rows(id)).isEmpty()));
+            id ->
+                getState()
+                    .getCatalog()
+                    .findView(id)
+                    .filter(ViewDefinition::isByEventTime)
+                    .isEmpty()));
     consensus.start();
     Scheduler mainLoop = environment.mainLoop();
     environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);

@@ -4,11 +4,8 @@ import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.AggregateReference;
 import dev.spillway.engine.plan.Expression.Literal;
-import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
-import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.Comparator;
 import java.util.List;
@@ -45,22 +42,7 @@ final class AggregateOrder {
 
   static ViewDefinition sortAggregates(TableDefinition table, ViewDefinition view) {
     AggregateOrder order = new AggregateOrder(table, view);
-    return new ViewDefinition(
-        view.id(),
-        view.name(),
-        view.sql(),
-        view.tableId(),
-        view.window(),
-        view.unnest(),
-        view.filter(),
-        view.groupKeys(),
-        order.sorted,
-        order.renumber(view.having()),
-        view.topK().map(order::renumber),
-        view.outputs().stream()
-            .map(output -> new NamedExpression(output.name(), order.renumber(output.expression())))
-            .toList(),
-        view.shape());
+    return view.withAggregates(order.sorted, order::renumber);
   }
 
   private static Aggregate sortFractions(Aggregate aggregate) {
@@ -70,20 +52,6 @@ final class AggregateOrder {
         aggregate.filter(),
         aggregate.type(),
         aggregate.fractions().stream().sorted().toList());
-  }
-
-  private TopK renumber(TopK topK) {
-    List<SortKey> sortKeys =
-        topK.sortKeys().stream()
-            .map(key -> new SortKey(renumber(key.expression()), key.descending(), key.nullsFirst()))
-            .toList();
-    return new TopK(
-        topK.partitionKeys(),
-        sortKeys,
-        topK.limit(),
-        renumber(topK.filter()),
-        topK.function(),
-        topK.orderKeyCount());
   }
 
   private Expression renumber(Expression expression) {

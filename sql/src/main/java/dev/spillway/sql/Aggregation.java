@@ -19,7 +19,7 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
 /** The GROUP BY of a view. It collects the aggregates as the clauses above it are bound. */
-final class Aggregation {
+final class Aggregation implements Grouping {
   private final ExpressionBinder recordBinder;
   private final TableDefinition table;
   private final Window window;
@@ -64,11 +64,13 @@ final class Aggregation {
     return false;
   }
 
-  List<Expression> getKeys() {
+  @Override
+  public List<Expression> getKeys() {
     return keys;
   }
 
-  List<Aggregate> getAggregates() {
+  @Override
+  public List<Aggregate> getAggregates() {
     return aggregateBinder.getAggregates();
   }
 

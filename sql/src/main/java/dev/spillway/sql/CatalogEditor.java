@@ -53,8 +53,8 @@ final class CatalogEditor {
   private final List<NamedQuery> queries;
   private final ViewGraph viewGraph = new ViewGraph();
 
-  /** By view name, the definition of its table against which the view was compiled. */
-  private final Map<String, TableDefinition> boundTables = new HashMap<>();
+  /** By view name, the definitions of its tables against which the view was compiled. */
+  private final Map<String, List<TableDefinition>> boundTables = new HashMap<>();
 
   /** The names of the tables and views that the script creates or alters. */
   private final Set<String> targetNames = new HashSet<>();
@@ -81,8 +81,14 @@ final class CatalogEditor {
     functions = new ArrayList<>(initial.functions());
     queries = new ArrayList<>(initial.queries());
     nextId = initial.nextId();
-    views.forEach(
-        view -> boundTables.put(view.name(), initial.findTable(view.tableId()).orElseThrow()));
+    views.forEach(view -> boundTables.put(view.name(), listTables(view, initial)));
+  }
+
+  private static List<TableDefinition> listTables(ViewDefinition view, Catalog catalog) {
+    return view.listScans().stream()
+        .map(scan -> catalog.findTable(scan.tableId()).orElseThrow())
+        .distinct()
+        .toList();
   }
 
   Catalog getCatalog() {
@@ -112,6 +118,8 @@ final class CatalogEditor {
     Set<String> outdatedNames = collectOutdatedViews();
     updateQueries(edited, outdatedNames);
     views.replaceAll(view -> updateView(view, edited, outdatedNames.contains(view.name())));
+    views.replaceAll(
+        view -> InnerViewIds.assignIds(view, initial.findView(view.id()), () -> nextId++));
     targetNames.addAll(outdatedNames);
     tables.replaceAll(
         table ->
@@ -144,7 +152,9 @@ final class CatalogEditor {
         .forEach(table -> ids.add(table.id()));
     for (ViewDefinition view : views) {
       if (targetNames.contains(view.name())
-          || createdTableNames.contains(catalog.findTable(view.tableId()).orElseThrow().name())
+          || listTables(view, catalog).stream()
+              .map(TableDefinition::name)
+              .anyMatch(createdTableNames::contains)
           || (!createdFunctionNames.isEmpty()
               && view.listFunctions()
                   .map(FunctionDefinition::name)
@@ -278,7 +288,7 @@ final class CatalogEditor {
             .orElseGet(() -> nextId++);
     removeView(name);
     views.add(view.withIdentity(id, view.sql()));
-    boundTables.put(name, catalog.findTable(view.tableId()).orElseThrow());
+    boundTables.put(name, listTables(view, catalog));
   }
 
   private void addQuery(NamedQuery query, Catalog catalog) {
@@ -336,8 +346,16 @@ final class CatalogEditor {
 
   /** Refuses a change of the table or of a function that would change the meaning of the text. */
   private boolean needsCompilation(ViewDefinition view, Catalog catalog, ViewCompiler compiler) {
-    TableDefinition bound = Objects.requireNonNull(boundTables.get(view.name()));
-    TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+    boolean isNeeded = false;
+    for (TableDefinition bound : Objects.requireNonNull(boundTables.get(view.name()))) {
+      isNeeded |= hasOutdatedTable(view, bound, catalog, compiler);
+    }
+    return isNeeded;
+  }
+
+  private boolean hasOutdatedTable(
+      ViewDefinition view, TableDefinition bound, Catalog catalog, ViewCompiler compiler) {
+    TableDefinition table = catalog.findTable(bound.id()).orElseThrow();
     if (!table.equals(bound)) {
       compiler.checkAddedColumns(view, bound, catalog, viewGraph.readsView(catalog, view.sql()));
     }
@@ -346,7 +364,9 @@ final class CatalogEditor {
         && view.listFunctions().allMatch(functions::contains)) {
       return false;
     }
-    compiler.checkTextMatchesPlan(view, bound, catalog);
+    if (!view.isDerived()) {
+      compiler.checkTextMatchesPlan(view, bound, catalog);
+    }
     return true;
   }
 
@@ -386,7 +406,7 @@ final class CatalogEditor {
     functions.replaceAll(replacement::applyTo);
     tables.replaceAll(replacement::applyTo);
     views.replaceAll(replacement::applyTo);
-    boundTables.replaceAll((_, table) -> replacement.applyTo(table));
+    boundTables.replaceAll((_, bound) -> bound.stream().map(replacement::applyTo).toList());
   }
 
   private void dropTable(SqlDropTable statement) {
@@ -421,7 +441,8 @@ final class CatalogEditor {
     }
     return Stream.concat(
         viewGraph.listReaders(getCatalog(), dropped.name()).stream(),
-        listCurrentViews(view -> view.tableId() == dropped.id()));
+        listCurrentViews(
+            view -> view.listScans().stream().anyMatch(scan -> scan.tableId() == dropped.id())));
   }
 
   /** Returns the names of the readers of a dropped view, unless it has been created again. */

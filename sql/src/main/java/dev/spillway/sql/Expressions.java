@@ -53,6 +53,16 @@ public final class Expressions {
     return isNegated ? callBoolean(ScalarFunction.NOT, condition) : condition;
   }
 
+  static Expression isPresent(Expression value) {
+    return negateIf(true, callBoolean(ScalarFunction.IS_NULL, value));
+  }
+
+  /** Returns {@code value} if {@code condition} is true, and otherwise NULL. */
+  static Expression selectIf(Expression condition, Expression value) {
+    return call(
+        value.type(), ScalarFunction.CASE, condition, value, new Literal(value.type(), null));
+  }
+
   /** Converts {@code value}; a numeric or DATE literal is converted now if that loses nothing. */
   public static Expression cast(Expression value, DataType type) {
     if (value.type().equals(type)) {

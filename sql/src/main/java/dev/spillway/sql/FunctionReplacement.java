@@ -36,7 +36,7 @@ record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature 
   }
 
   ViewDefinition applyTo(ViewDefinition view) {
-    return view.mapRecordExpressions(this::replaceCalls);
+    return view.mapScans(scan -> scan.mapRecordExpressions(this::replaceCalls));
   }
 
   private Expression replaceCalls(Expression root) {

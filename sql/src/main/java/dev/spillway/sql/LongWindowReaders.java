@@ -24,8 +24,14 @@ public final class LongWindowReaders {
         after.views().stream()
             .filter(
                 view ->
-                    (view.window().hasRunningState() || view.window().isLong())
-                        && usedTableIds.contains(view.tableId()))
+                    view.listMembers().stream()
+                        .anyMatch(
+                            member ->
+                                member.window().hasRunningState() || member.window().isLong()))
+            .filter(
+                view ->
+                    view.listScans().stream()
+                        .anyMatch(scan -> usedTableIds.contains(scan.tableId())))
             .toList();
     if (!before.views().containsAll(longViews)) {
       PlanningBudget.runCheck(() -> checkViews(before, after, longViews));
@@ -37,7 +43,7 @@ public final class LongWindowReaders {
     Set<String> allReaderNames =
         graph.collectDownstream(after, longViews.stream().map(ViewDefinition::name).toList());
     for (ViewDefinition source : longViews) {
-      if (allReaderNames.contains(source.name())) {
+      if (allReaderNames.contains(source.name()) && !source.isDerived()) {
         // It and its own readers are compared with the view that has the aggregate.
         continue;
       }
@@ -66,6 +72,7 @@ public final class LongWindowReaders {
         .filter(
             old ->
                 old.hasSameAggregate(view)
+                    || view.isDerived()
                     || !table.keepsMembersOf(before.findTable(table.id()).orElseThrow()))
         .isPresent();
   }

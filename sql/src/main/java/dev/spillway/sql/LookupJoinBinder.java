@@ -79,13 +79,12 @@ final class LookupJoinBinder {
   /** Adds the filter of an inner join to {@code view}, and returns the scope of both sides. */
   Scope bind(ViewBuilder view) {
     checkForm(view);
-    List<SqlNode> conditions = new ArrayList<>();
-    addConjuncts(Objects.requireNonNull(join.getCondition()), conditions);
+    List<SqlNode> conditions = listConjuncts(Objects.requireNonNull(join.getCondition()));
     List<Expression> keys =
         table.listKeyColumns().stream().map(column -> bindKey(column, conditions)).toList();
     Expression row = new Lookup(table.id(), table.name(), keys).toCall(rowType);
     ExpressionBinder binder = binders.apply(createScope(row));
-    List<Expression> terms = new ArrayList<>(List.of(isPresent(row)));
+    List<Expression> terms = new ArrayList<>(List.of(Expressions.isPresent(row)));
     conditions.forEach(condition -> terms.add(binder.bindCondition("ON", condition)));
     if (join.getJoinType() == JoinType.INNER) {
       view.addFilter(Expressions.conjoin(terms));
@@ -117,7 +116,8 @@ final class LookupJoinBinder {
     }
   }
 
-  private static void addConjuncts(SqlNode condition, List<SqlNode> conjuncts) {
+  static List<SqlNode> listConjuncts(SqlNode condition) {
+    List<SqlNode> conjuncts = new ArrayList<>();
     Deque<SqlNode> pending = new ArrayDeque<>(List.of(condition));
     while (!pending.isEmpty()) {
       SqlNode node = pending.pop();
@@ -127,6 +127,7 @@ final class LookupJoinBinder {
         conjuncts.add(node);
       }
     }
+    return conjuncts;
   }
 
   /** Returns the value of a key column. Removes its equality if the lookup alone ensures that. */
@@ -183,7 +184,7 @@ final class LookupJoinBinder {
       Expression value = getColumn(row, List.of(field.name()));
       fields.add(
           new NamedExpression(
-              field.name(), condition == null ? value : selectIf(condition, value)));
+              field.name(), condition == null ? value : Expressions.selectIf(condition, value)));
     }
     for (NamedExpression computed : table.computedColumns()) {
       Expression value =
@@ -195,7 +196,9 @@ final class LookupJoinBinder {
                       : leaf);
       fields.add(
           new NamedExpression(
-              computed.name(), selectIf(condition == null ? isPresent(row) : condition, value)));
+              computed.name(),
+              Expressions.selectIf(
+                  condition == null ? Expressions.isPresent(row) : condition, value)));
     }
     if (join.getRight().getKind() != SqlKind.AS) {
       return input.join(table.name(), fields);
@@ -231,18 +234,5 @@ final class LookupJoinBinder {
       }
     }
     return DataType.elementRow(fields);
-  }
-
-  private static Expression isPresent(Expression row) {
-    return Expressions.negateIf(true, Expressions.callBoolean(ScalarFunction.IS_NULL, row));
-  }
-
-  private static Expression selectIf(Expression condition, Expression value) {
-    return Expressions.call(
-        value.type(),
-        ScalarFunction.CASE,
-        condition,
-        value,
-        new Expression.Literal(value.type(), null));
   }
 }

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.Expression.Literal;
+import dev.spillway.engine.plan.FanOut;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.RankFunction;
@@ -26,23 +27,41 @@ import java.util.stream.Collectors;
 final class PlanExplainer {
   private final TableDefinition table;
   private final ViewDefinition view;
+
+  /**
+   * It is 0 for the view that publishes. Each inner view follows its reader, the last one first.
+   */
+  private final int number;
+
   private final ExpressionPrinter printer;
   private final StringBuilder text = new StringBuilder();
 
-  private PlanExplainer(TableDefinition table, ViewDefinition view) {
+  private PlanExplainer(TableDefinition table, ViewDefinition view, int number) {
+    this.number = number;
     this.table = table;
     this.view = view;
     printer = new ExpressionPrinter(table, view);
   }
 
   static String explain(Catalog catalog, ViewDefinition view) {
-    return new PlanExplainer(catalog.findTable(view.tableId()).orElseThrow(), view).print();
+    List<ViewDefinition> members = view.listMembers();
+    StringBuilder text = new StringBuilder();
+    for (int index = members.size() - 1; index >= 0; index--) {
+      ViewDefinition member = members.get(index);
+      TableDefinition table =
+          member.isDerived()
+              ? member.createInputPlan().table()
+              : catalog.findTable(member.tableId()).orElseThrow();
+      int number = members.size() - 1 - index;
+      text.append(new PlanExplainer(table, member, number).print());
+    }
+    return text.toString();
   }
 
   /** Prints the stages that store the changes of a keyed table. */
   static String explainChanges(TableDefinition table) {
     ViewDefinition view = RowView.create(table);
-    PlanExplainer explainer = new PlanExplainer(table, view);
+    PlanExplainer explainer = new PlanExplainer(table, view, 0);
     explainer.text.append("\nStages\n");
     explainer.addStages(
         "of each %d ms with changes".formatted(view.windowMillis()), StageGraph.forWindow(view));
@@ -55,8 +74,11 @@ final class PlanExplainer {
         view.isRowStream()
             ? "Materialized view %s: rows of %s, published every %d ms\n"
                 .formatted(view.name(), table.name(), view.windowMillis())
-            : "View %s: %s over %s\n"
-                .formatted(view.name(), WindowBinder.describeWindow(view.window()), table.name()));
+            : "%s: %s over %s\n"
+                .formatted(
+                    number == 0 ? "View " + view.name() : "\nInner view " + number,
+                    WindowBinder.describeWindow(view.window()),
+                    describeSource()));
     if (view.window().isByEventTime()) {
       WatermarkDefinition watermark = table.watermark().orElseThrow();
       text.append(
@@ -106,6 +128,17 @@ final class PlanExplainer {
     return text.toString();
   }
 
+  private String describeSource() {
+    List<ViewDefinition> inputs = view.listInputs();
+    return switch (inputs.size()) {
+      case 0 -> table.name();
+      case 1 -> "the committed rows of inner view " + (number + 1);
+      default ->
+          "the committed rows of inner views %d and %d"
+              .formatted(number + 1 + inputs.getLast().listMembers().size(), number + 1);
+    };
+  }
+
   private void addPartialOperators() {
     BitSet indexes = new BitSet();
     view.listRecordExpressions().forEach(root -> collectColumns(root, indexes));
@@ -114,7 +147,7 @@ final class PlanExplainer {
             .<Expression>mapToObj(
                 index -> new ColumnReference(table.columns().get(index).type(), index))
             .toList();
-    addOperator("Scan", table.name() + " [" + printer.printAll(columns) + "]");
+    addOperator("Scan", describeSource() + " [" + printer.printAll(columns) + "]");
     view.window()
         .eventTime()
         .ifPresent(
@@ -163,11 +196,16 @@ final class PlanExplainer {
     boolean isSingle = view.getDistribution() == Distribution.SINGLE;
     addLocation("each node's combiner");
     addOperator("Combine", "the partials of a window into one contribution per key group");
-    addOperator(
-        "Exchange",
-        isSingle ? "to one key group" : "by hash of [" + printer.printAll(view.groupKeys()) + "]");
+    addOperator("Exchange", isSingle ? "to one key group" : describeExchange());
     addLocation(isSingle ? "the key group's owner" : "each key group's owner");
     addOperator("FinalAggregate", "once the contributions cover the window");
+    if (view.listInputs().size() > 1) {
+      addOperator(
+          "Join",
+          view.findFanOut().isPresent()
+              ? "each group with the one partner of its join keys"
+              : "each group has at most one row of each side");
+    }
     List<Lookup> selecting = Lookup.collect(view.listSelectionExpressions());
     selecting.forEach(this::addLookup);
     addFilter(view.having());
@@ -176,6 +214,13 @@ final class PlanExplainer {
         .filter(lookup -> !selecting.contains(lookup))
         .forEach(this::addLookup);
     addProjection();
+  }
+
+  private String describeExchange() {
+    int joinKeyCount = view.findFanOut().map(FanOut::joinKeyCount).orElse(view.groupKeys().size());
+    return joinKeyCount == 0
+        ? "by hash of [" + printer.printAll(view.groupKeys()) + "], and the partner to all"
+        : "by hash of [" + printer.printAll(view.groupKeys().subList(0, joinKeyCount)) + "]";
   }
 
   private void addProjection() {

@@ -38,9 +38,11 @@ final class QueryBinder {
   static final String GROUP_KEY_NAME = "GROUP BY";
 
   private static final int MAX_QUERY_DEPTH = 64;
+  private static final Set<String> WINDOW_COLUMNS =
+      Set.of("window_start", "window_end", "window_time");
 
   /** The operators so far, and the fields that they expose to the enclosing query. */
-  private record Relation(ViewBuilder view, Scope scope) {
+  record Relation(ViewBuilder view, Scope scope) {
     Relation withFields(String alias, List<NamedExpression> fields) {
       return new Relation(view, scope.withFields(alias, fields));
     }
@@ -185,6 +187,14 @@ final class QueryBinder {
 
   private Relation bindJoin(SqlJoin join) {
     boolean isLookup = LookupJoinBinder.findSnapshot(join.getRight()).isPresent();
+    if (!isLookup && !UnnestBinder.isUnnest(join)) {
+      return new AggregateJoinBinder(
+              join,
+              bindRelation(join.getLeft()),
+              bindRelation(join.getRight()),
+              joined -> new ExpressionBinder(catalog, userFunctions, joined))
+          .bind();
+    }
     if (!isLookup) {
       UnnestBinder.checkSupported(join);
     }
@@ -212,14 +222,27 @@ final class QueryBinder {
     return new SqlException(node, node.getKind() + " is not supported in a view; " + remedy);
   }
 
-  private Relation bindWindowInput(SqlNode node) {
-    Relation input = bindRelation(node);
-    if (input.view().hasAggregation()) {
+  /** Returns the rows of an aggregation as events, for windows of their {@code timeColumn}. */
+  private Relation readAsEvents(Relation input, SqlNode timeColumn) {
+    if (!createBinder(input).bindValue(timeColumn).equals(WindowBinder.getWindowTime())) {
       throw new SqlException(
-          node,
-          "a window over an aggregation is not supported; apply the longer window to its table");
+          timeColumn,
+          "a window over an aggregation needs its window_time; add that to its SELECT, and name it here");
     }
-    return input;
+    InnerViews inputs = new InnerViews(timeColumn, List.of(input.view()));
+    return new Relation(ViewBuilder.forLongerWindows(inputs), inputs.exposeAsEvents(input.scope()));
+  }
+
+  /** Returns the rows of an aggregation as the input of the further one in {@code select}. */
+  private Relation readForAggregation(Relation input, SqlSelect select) {
+    for (SqlNode item : select.getGroup() == null ? List.<SqlNode>of() : select.getGroup()) {
+      if (WindowBinder.isGroupWindow(item) && ((SqlCall) item).operandCount() > 0) {
+        return readAsEvents(input, ((SqlCall) item).operand(0));
+      }
+    }
+    InnerViews inputs = new InnerViews(select, List.of(input.view()));
+    return new Relation(
+        ViewBuilder.forSameWindows(inputs), inputs.exposeInSameWindows(input.scope()));
   }
 
   private Relation bindName(SqlIdentifier identifier) {
@@ -318,7 +341,10 @@ final class QueryBinder {
 
   private Relation bindWindowFunction(SqlCall call) {
     WindowBinder.TableFunction function = WindowBinder.parseTableFunction(call);
-    Relation input = bindWindowInput(function.input());
+    Relation source = bindRelation(function.input());
+    boolean isOverWindows = source.view().hasAggregation();
+    Relation input =
+        isOverWindows ? readAsEvents(source, function.operands().timeColumn()) : source;
     // After an error, any valid window lets the other clauses be checked.
     Window window =
         errors
@@ -329,6 +355,8 @@ final class QueryBinder {
             .orElse(Window.tumble(1000));
     input.view().addWindow(call, window);
     List<NamedExpression> fields = new ArrayList<>(input.scope().listFields());
+    // The columns of the longer window hide those of its input.
+    fields.removeIf(field -> isOverWindows && WINDOW_COLUMNS.contains(field.name()));
     fields.add(new NamedExpression("window_start", Variable.WINDOW_START));
     fields.add(new NamedExpression("window_end", Variable.WINDOW_END));
     fields.add(new NamedExpression("window_time", WindowBinder.getWindowTime()));
@@ -337,11 +365,15 @@ final class QueryBinder {
 
   private Relation bindSelect(SqlSelect select) {
     Relation input = bindRelation(getSource(select));
+    addFilter(input.view(), createBinder(input), "WHERE", select.getWhere());
+    boolean isAggregating = isAggregating(select, createBinder(input));
+    if (isAggregating && input.view().hasAggregation()) {
+      input = readForAggregation(input, select);
+    }
     ViewBuilder view = input.view();
     ExpressionBinder binder = createBinder(input);
-    addFilter(view, binder, "WHERE", select.getWhere());
     Aggregation aggregation = null;
-    if (isAggregating(select, binder)) {
+    if (isAggregating) {
       SelectAliases aliases = new SelectAliases(select, input.scope());
       aggregation = bindGroupBy(select, view, binder, aliases.createKeyBinder(binder));
       addFilter(

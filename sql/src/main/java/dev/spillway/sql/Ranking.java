@@ -79,6 +79,11 @@ record Ranking(
         && sortKeys.equals(other.sortKeys);
   }
 
+  /** Returns whether at most one row of each partition satisfies {@code condition}. */
+  boolean selectsOneRow(Expression condition) {
+    return function == RankFunction.ROW_NUMBER && toTopK(condition).limit() == 1;
+  }
+
   /** Takes the limit from the conditions that apply after ranking, and keeps the others. */
   TopK toTopK(Expression condition) {
     long limit = Long.MAX_VALUE;

@@ -1,6 +1,7 @@
 package dev.spillway.sql;
 
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
@@ -8,6 +9,7 @@ import dev.spillway.engine.plan.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
@@ -42,6 +44,21 @@ record Scope(
         joined == null
             ? withFields(joinedAlias, joinedFields)
             : joined.join(joinedAlias, joinedFields));
+  }
+
+  /** Returns this scope followed by all sides of {@code other}. */
+  Scope join(Scope other) {
+    Scope extended = join(other.alias, other.fields);
+    return other.joined == null ? extended : extended.join(other.joined);
+  }
+
+  /** Returns the same names with other values, in the order of {@link #listFields}. */
+  Scope mapFields(Function<NamedExpression, Expression> mapper) {
+    List<NamedExpression> mapped =
+        fields.stream()
+            .map(field -> new NamedExpression(field.name(), mapper.apply(field)))
+            .toList();
+    return new Scope(alias, mapped, List.of(), joined == null ? null : joined.mapFields(mapper));
   }
 
   /** Returns the fields of both sides of a join. */

@@ -23,13 +23,11 @@ import org.apache.calcite.sql.SqlUnnestOperator;
 final class UnnestBinder {
   private UnnestBinder() {}
 
+  static boolean isUnnest(SqlJoin join) {
+    return removeAlias(join.getRight()).getKind() == SqlKind.UNNEST;
+  }
+
   static void checkSupported(SqlJoin join) {
-    if (removeAlias(join.getRight()).getKind() != SqlKind.UNNEST) {
-      throw new SqlException(
-          join,
-          "JOIN is not supported in a view, except with UNNEST, and with a keyed table as "
-              + LookupJoinBinder.SYNTAX);
-    }
     boolean isUnconditional =
         join.getCondition() == null
             || (join.getCondition() instanceof SqlLiteral literal

@@ -15,6 +15,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +26,67 @@ import org.jspecify.annotations.Nullable;
  * chain, and projections are inlined, so a filter's position follows from the operators so far.
  */
 final class ViewBuilder {
+  static final String LATE_UDF_REASON =
+      "a user-defined function cannot run after the aggregate; call it in WHERE, in GROUP BY or in the argument of an aggregate";
+
+  /** The table that it reads, or that its first inner view does. */
   private final TableDefinition table;
+
+  /** Null unless it reads the rows of other aggregations. */
+  private final @Nullable InnerViews inputs;
+
   private final List<Expression> recordFilters = new ArrayList<>();
   private final List<Expression> groupFilters = new ArrayList<>();
   private final List<Expression> rankFilters = new ArrayList<>();
   private @Nullable Unnest unnest;
   private @Nullable Window window;
   private @Nullable SqlNode windowSource;
-  private @Nullable Aggregation aggregation;
+  private @Nullable Grouping aggregation;
   private @Nullable Ranking ranking;
 
   ViewBuilder(TableDefinition table) {
     this.table = table;
+    inputs = null;
+  }
+
+  private ViewBuilder(InnerViews inputs) {
+    this.inputs = inputs;
+    table = inputs.getFirst().table;
+    recordFilters.add(inputs.getErrorCheck());
+  }
+
+  static ViewBuilder forLongerWindows(InnerViews inputs) {
+    return new ViewBuilder(inputs);
+  }
+
+  static ViewBuilder forSameWindows(InnerViews inputs) {
+    ViewBuilder view = new ViewBuilder(inputs);
+    view.window = inputs.getFirst().getWindow().toInherited();
+    return view;
+  }
+
+  static ViewBuilder forJoin(InnerViews inputs, JoinedGroups groups) {
+    ViewBuilder view = forSameWindows(inputs);
+    view.aggregation = groups;
+    return view;
+  }
+
+  /** Counts its own aggregation, also before that is added. */
+  int countAggregations() {
+    return 1 + (inputs == null ? 0 : inputs.countAggregations());
+  }
+
+  /** Returns the group expressions that identify a row in its window. It must aggregate. */
+  List<Expression> listRowKeys() {
+    List<Expression> keys = Objects.requireNonNull(aggregation).getKeys();
+    IntFunction<Expression> getKey =
+        index -> new Expression.GroupKeyReference(keys.get(index).type(), index);
+    if (ranking != null && ranking.selectsOneRow(Expressions.conjoin(rankFilters))) {
+      return ranking.partitionKeys().stream().map(getKey::apply).toList();
+    }
+    return aggregation instanceof JoinedGroups joined
+        ? joined.listRowKeys()
+        : IntStream.range(0, keys.size()).mapToObj(getKey).toList();
   }
 
   TableDefinition getTable() {
@@ -43,7 +94,9 @@ final class ViewBuilder {
   }
 
   boolean hasEventTimeWindow() {
-    return window != null && window.isByEventTime();
+    return inputs != null
+        ? inputs.getFirst().hasEventTimeWindow()
+        : window != null && window.isByEventTime();
   }
 
   boolean hasAggregation() {
@@ -73,24 +126,25 @@ final class ViewBuilder {
     if (window != null) {
       throw new SqlException(source, "a view supports one window");
     }
+    if (inputs != null) {
+      inputs.checkLongerWindow(source, added);
+    }
     window = added;
     windowSource = source;
   }
 
   Aggregation addAggregation(
       SqlNode source, ExpressionBinder recordBinder, List<Expression> groupExpressions) {
-    if (aggregation != null) {
-      throw new SqlException(
-          source,
-          "an aggregation of an aggregation is not supported; aggregate the table, or a view without an aggregate");
-    }
+
     if (window == null) {
       throw new SqlException(
           source, "an aggregation needs a window: select FROM " + WindowBinder.SYNTAX);
     }
     WindowBinder.checkBounds(source, "GROUP BY", window, groupExpressions);
-    aggregation = new Aggregation(recordBinder, table, window, groupExpressions, unnest != null);
-    return aggregation;
+    Aggregation added =
+        new Aggregation(recordBinder, table, window, groupExpressions, unnest != null);
+    aggregation = added;
+    return added;
   }
 
   void addRanking(SqlCall over, ExpressionBinder groupBinder) {
@@ -107,14 +161,17 @@ final class ViewBuilder {
   /** Without an aggregation, the result is a {@link ViewShape.RowStream}. */
   ViewDefinition build(
       SqlNode source, int id, String name, String sql, List<NamedExpression> outputs) {
+    if (aggregation == null && inputs != null) {
+      throw new SqlException(source, "a window over an aggregation needs a GROUP BY");
+    }
     List<Expression> keys =
         aggregation == null ? RowStreams.listKeys(source, outputs) : aggregation.getKeys();
     List<Aggregate> boundAggregates = aggregation == null ? List.of() : aggregation.getAggregates();
-    List<Expression> inputs = new ArrayList<>(recordFilters);
-    inputs.addAll(keys);
-    boundAggregates.forEach(entry -> Collections.addAll(inputs, entry.argument(), entry.filter()));
+    List<Expression> roots = new ArrayList<>(recordFilters);
+    roots.addAll(keys);
+    boundAggregates.forEach(entry -> Collections.addAll(roots, entry.argument(), entry.filter()));
     // The rewriting below copies each shared subexpression, so the size is also checked before it.
-    SizeLimit.check(source, inputs);
+    SizeLimit.check(source, roots);
     List<Aggregate> aggregates =
         boundAggregates.stream()
             .map(aggregate -> aggregate.mapExpressions(this::toRecordExpression))
@@ -148,10 +205,22 @@ final class ViewBuilder {
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
-    ViewDefinition narrowed = JoinedColumns.narrowLookups(view);
+    view = attachInputs(source, JoinedColumns.narrowLookups(view));
     return view.window().hasRunningState() || view.window().isByEventTime()
-        ? AggregateOrder.sortAggregates(table, narrowed)
-        : narrowed;
+        ? AggregateOrder.sortAggregates(
+            view.isDerived() ? view.createInputPlan().table() : table, view)
+        : view;
+  }
+
+  private ViewDefinition attachInputs(SqlNode source, ViewDefinition view) {
+    if (inputs == null) {
+      return view;
+    }
+    if (aggregation instanceof JoinedGroups joined) {
+      ViewDefinition narrowed = joined.removeUnusedAggregates(view);
+      return inputs.attachTo(source, narrowed, joined.findFanOut(narrowed));
+    }
+    return inputs.attachTo(source, view, Optional.empty());
   }
 
   /** The terms without a join come first, so that only the groups that pass them are looked up. */
@@ -176,9 +245,7 @@ final class ViewBuilder {
   private static void refuseUdfAfterAggregate(SqlNode source, ViewDefinition view) {
     if (view.listGroupExpressions().stream()
         .anyMatch(root -> Expressions.contains(root, Expression.UdfCall.class::isInstance))) {
-      throw new SqlException(
-          source,
-          "a user-defined function cannot run after the aggregate; call it in WHERE, in GROUP BY or in the argument of an aggregate");
+      throw new SqlException(source, LATE_UDF_REASON);
     }
   }
 
@@ -194,12 +261,15 @@ final class ViewBuilder {
    * follow.
    */
   private Expression toRecordExpression(Expression expression) {
+    if (inputs != null && getWindow().isInherited()) {
+      return inputs.inlineBounds(expression);
+    }
     return window == null
         ? expression
         : WindowBinder.inlineBounds(Objects.requireNonNull(windowSource), getWindow(), expression);
   }
 
-  private Window getWindow() {
+  Window getWindow() {
     return Objects.requireNonNull(window);
   }
 }

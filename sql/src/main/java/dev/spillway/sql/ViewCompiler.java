@@ -59,7 +59,7 @@ record ViewCompiler(UserFunctions userFunctions) {
    */
   void checkAddedColumns(
       ViewDefinition view, TableDefinition bound, Catalog catalog, boolean readsView) {
-    TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
+    TableDefinition table = catalog.findTable(bound.id()).orElseThrow();
     Set<String> addedNames = listTopLevelNames(table);
     addedNames.removeAll(listTopLevelNames(bound));
     String text = view.sql().toLowerCase(Locale.ROOT);
@@ -109,7 +109,8 @@ record ViewCompiler(UserFunctions userFunctions) {
         new Catalog(
             catalog.nextId(),
             Stream.concat(
-                    Stream.of(table), catalog.tables().stream().filter(TableDefinition::isKeyed))
+                    Stream.of(table),
+                    catalog.tables().stream().filter(other -> other.id() != table.id()))
                 .toList(),
             catalog.views(),
             catalog.functions(),

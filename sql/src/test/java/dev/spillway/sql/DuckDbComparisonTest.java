@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.sql.RandomExpressions.Sql;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -37,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DuckDbComparisonTest {
   private static final int VIEWS_PER_PLAN = 6;
   private static final int WINDOWS_PER_QUERY = 4;
+
+  private static final Catalog TWO_TABLES =
+      Fixtures.applyScript(Fixtures.CATALOG, Fixtures.TABLE.replace("events", "orders"));
 
   private static Connection duckDb;
 
@@ -134,6 +139,88 @@ class DuckDbComparisonTest {
         .map(DuckDbComparisonTest::normalizeRow)
         .isEqualTo(queryDuckDb(stream.duckDb()));
     assertSameRows(pipeline.finishView(1), grouped.duckDb(), seed, script);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void joinsAndSecondAggregationsMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(~seed).split().nextLong());
+    Map<Integer, List<String>> records = loadTwoTables(random);
+
+    for (Sql query :
+        List.of(RandomQuery.generateJoin(random), RandomQuery.generateSecondAggregation(random))) {
+      assertSameRows(
+          runView(query.spillway(), records, random), query.duckDb(), seed, query.spillway());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        // Nexmark's q5
+        "SELECT a.k, a.n FROM $byKey a JOIN (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m ON $sameWindow(a, m) AND a.n >= m.most",
+        "SELECT a.k, m.most FROM (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m JOIN $byKey a ON $sameWindow(a, m) AND a.n = m.most",
+        "SELECT a.k, a.n FROM $byKey a LEFT JOIN $orders o ON $sameWindow(a, o) AND a.k = o.k WHERE o.zero IS NULL",
+        "SELECT o.k, a.n FROM $byKey a RIGHT JOIN $orders o ON $sameWindow(a, o) AND o.k = a.k",
+        "SELECT a.k, o.n FROM $byKey a JOIN $orders o ON $sameWindow(a, o) AND o.k = a.n",
+        "SELECT a.k, o.k AS half FROM $byKey a LEFT JOIN $orders o ON $sameWindow(a, o) AND o.k = a.k * 0.5",
+        "SELECT a.k, o.n FROM $byKey a LEFT JOIN $orders o ON $sameWindow(a, o) AND o.k = 1",
+        "SELECT p.k, p.tag, p.n * 100 >= a.n * 50 AS is_major, o.n FROM $byPair p JOIN $byKey a ON $sameWindow(p, a) AND p.k = a.k LEFT JOIN $orders o ON $sameWindow(p, o) AND o.k = p.k",
+        "SELECT p.tag, COUNT(o.k) AS match_count, MAX(o.n) AS most FROM $byPair p LEFT JOIN $orders o ON $sameWindow(p, o) AND o.k = p.k GROUP BY $bounds(p) p.tag",
+        "SELECT o.k, t.tag FROM $orders o LEFT JOIN (SELECT * FROM $byPair p QUALIFY ROW_NUMBER() OVER (PARTITION BY $bounds k ORDER BY n DESC, tag) = 1) t ON $sameWindow(o, t) AND t.k = o.k",
+        "SELECT m, COUNT(*) AS c FROM (SELECT $bounds k, MAX(n) AS m FROM $byPair p WHERE n > 1 GROUP BY $bounds k HAVING COUNT(*) > 1) t GROUP BY $bounds m",
+      })
+  void chainsOfAggregationsMatchDuckDb(String template) throws SQLException, IOException {
+    String query =
+        template
+            .replace(
+                "$byKey",
+                "(SELECT $bounds 0 AS zero, k, COUNT(*) AS n FROM $events GROUP BY $bounds k)")
+            .replace(
+                "$byPair",
+                "(SELECT $bounds k, tag, COUNT(*) AS n FROM $events GROUP BY $bounds k, tag)")
+            .replace(
+                "$orders",
+                "(SELECT $bounds 0 AS zero, k, COUNT(*) AS n FROM $others WHERE flag GROUP BY $bounds k)");
+    String sql =
+        query
+            .replaceAll(
+                "\\$sameWindow\\((.), (.)\\)",
+                "$1.window_start = $2.window_start AND $2.window_end = $1.window_end")
+            .replaceAll("\\$bounds\\((.)\\)", "$1.window_end,")
+            .replace("$bounds", "window_start, window_end,")
+            .replace("$events", Fixtures.WINDOWS)
+            .replace("$others", Fixtures.WINDOWS.replace("events", "orders"));
+    String duckDbQuery =
+        query
+            .replaceAll("\\$sameWindow\\(.*?\\)", "TRUE")
+            .replaceAll("\\$bounds(\\(.\\))?", "")
+            .replace("$events", "events")
+            .replace("$others", "orders");
+    for (long seed = 0; seed < 5; seed++) {
+      Random random = new Random(seed);
+      assertSameRows(runView(sql, loadTwoTables(random), random), duckDbQuery, seed, sql);
+    }
+  }
+
+  /** Fills DuckDB's tables events and orders, and returns their records by table id. */
+  private static Map<Integer, List<String>> loadTwoTables(Random random) throws SQLException {
+    Map<Integer, List<String>> recordsByTableId = new HashMap<>();
+    for (TableDefinition table : TWO_TABLES.tables().reversed()) {
+      RandomEvents events = new RandomEvents(random, 1 + random.nextInt(120));
+      execute(events.getDuckDbScript());
+      if (table.name().equals("orders")) {
+        execute("CREATE OR REPLACE TABLE orders AS FROM events");
+      }
+      recordsByTableId.put(table.id(), events.getRecords());
+    }
+    return recordsByTableId;
+  }
+
+  private static LocalPipeline.Result runView(
+      String query, Map<Integer, List<String>> records, Random random) {
+    Catalog catalog = Fixtures.applyScript(TWO_TABLES, "CREATE VIEW v AS " + query);
+    return LocalPipeline.runView(catalog, catalog.views().getFirst(), records, random);
   }
 
   @ParameterizedTest

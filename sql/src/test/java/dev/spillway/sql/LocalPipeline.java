@@ -18,6 +18,7 @@ import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.mirror.HeapMirrors;
 import dev.spillway.engine.mirror.MirrorSource;
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Distribution;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
@@ -56,6 +57,7 @@ final class LocalPipeline {
 
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+  private static final BlockStore STORE = new BlockStore(20, block -> block::duplicate);
   private static final ClassLoader UDFS = LocalPipeline.class.getClassLoader();
 
   /** The rows of all result groups, as JSON text. */
@@ -71,6 +73,7 @@ final class LocalPipeline {
 
   private final TablePlan plan;
   private final Random random;
+  private boolean spillsMerges;
   private final List<Combiner> nodes = new ArrayList<>();
   private final Map<String, LocalTable> tablesByName;
 
@@ -129,6 +132,30 @@ final class LocalPipeline {
     return mirrors;
   }
 
+  /**
+   * Returns the result of {@code view}, after computing its inner views from {@code
+   * recordsByTableId}.
+   */
+  static Result runView(
+      Catalog catalog,
+      ViewDefinition view,
+      Map<Integer, List<String>> recordsByTableId,
+      Random random) {
+    List<String> records = new ArrayList<>();
+    view.listInputs()
+        .forEach(input -> records.addAll(runView(catalog, input, recordsByTableId, random).rows()));
+    TablePlan plan =
+        view.isDerived()
+            ? view.createInputPlan()
+            : new TablePlan(catalog.findTable(view.tableId()).orElseThrow(), List.of(view));
+    if (!view.isDerived()) {
+      records.addAll(Objects.requireNonNull(recordsByTableId.get(view.tableId())));
+    }
+    LocalPipeline pipeline = new LocalPipeline(plan, encode(records), random.nextLong());
+    pipeline.spillsMerges = random.nextBoolean();
+    return pipeline.finishView(0);
+  }
+
   /** Loads the joined rows of the stage at {@code stageIndex} into each of {@code mergers}. */
   private List<WindowMerger> joinRows(
       ViewDefinition view, int stageIndex, List<WindowMerger> mergers) {
@@ -160,18 +187,19 @@ final class LocalPipeline {
       return finish(mergers, windowEnd);
     }
     int resultGroupCount = view.getDistribution().getResultGroupCount(keyGroupCount);
-    List<List<ByteBuffer>> candidates =
-        mergers.stream()
-            .map(
-                merger ->
-                    merger.selectCandidates(
-                        WINDOW_START, windowEnd, KeyGroups.onePerPartition(resultGroupCount)))
-            .toList();
-    List<WindowMerger> rankers = new ArrayList<>();
-    while (rankers.size() < resultGroupCount) {
-      WindowMerger ranker = new WindowMerger(plan, view.id());
-      candidates.forEach(byResultGroup -> ranker.addCandidates(byResultGroup.get(rankers.size())));
-      rankers.add(ranker);
+    KeyGroups resultGroups = KeyGroups.onePerPartition(resultGroupCount);
+    List<WindowMerger> rankers =
+        Stream.generate(() -> new WindowMerger(plan, view.id())).limit(resultGroupCount).toList();
+    for (WindowMerger merger : mergers) {
+      merger.drainCandidates(
+          WINDOW_START,
+          windowEnd,
+          resultGroups,
+          (rows, group) -> rankers.get(group).addCandidates(rows));
+      List<ByteBuffer> candidates = merger.selectCandidates(WINDOW_START, windowEnd, resultGroups);
+      for (int group = 0; group < resultGroupCount; group++) {
+        rankers.get(group).addCandidates(candidates.get(group));
+      }
     }
     return finish(joinRows(view, 1, rankers), windowEnd);
   }
@@ -238,6 +266,9 @@ final class LocalPipeline {
       ByteBuffer[] contributions = node.split(outputId, KeyGroups.onePerPartition(keyGroupCount));
       for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
         mergers.get(keyGroup).add(contributions[keyGroup]);
+        if (spillsMerges) {
+          mergers.get(keyGroup).spillState(STORE);
+        }
       }
     }
     return mergers;
@@ -247,6 +278,7 @@ final class LocalPipeline {
     List<String> rows = new ArrayList<>();
     long deadLetterCount = 0;
     for (WindowMerger merger : mergers) {
+      merger.rankRuns(WINDOW_START, windowEnd, STORE);
       ResultChunk result = merger.finish(WINDOW_START, windowEnd).encodeAll();
       int expectedRowCount = rows.size() + result.rowCount();
       MemoryRecords.readableRecords(result.batches().slice())

@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.sql.RandomExpressions.Sql;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -43,11 +44,16 @@ final class RandomQuery {
   private final List<Sql> aggregates = new ArrayList<>();
 
   private RandomQuery(Random random) {
-    this.random = random;
-    source =
+    this(
+        random,
         random.nextInt(3) == 0
             ? UNNESTING_SOURCES.get(random.nextInt(UNNESTING_SOURCES.size()))
-            : new Source("$windows", "(SELECT *, rowid, 0 AS n FROM events)", Map.of());
+            : new Source("$windows", "(SELECT *, rowid, 0 AS n FROM events)", Map.of()));
+  }
+
+  private RandomQuery(Random random, Source source) {
+    this.random = random;
+    this.source = source;
     expressions = new RandomExpressions(random, source.leaves());
     for (int count = random.nextInt(4); count > 0; count--) {
       keys.add(
@@ -111,6 +117,65 @@ final class RandomQuery {
             query.source.duckDb()),
         query.expressions.generate(query.expressions.pickType("BBBG"), 2),
         new Sql("", " ORDER BY rowid, n"));
+  }
+
+  /**
+   * Returns a join of two random aggregations on some keys. The right one reads the table {@code
+   * orders}, and has only the keys of the join.
+   */
+  static Sql generateJoin(Random random) {
+    RandomQuery left = new RandomQuery(random);
+    RandomQuery right = new RandomQuery(random, left.source);
+    right.keys.clear();
+    right.keys.addAll(left.keys.subList(0, random.nextInt(left.keys.size() + 1)));
+    right.aggregates.add(Sql.format("COUNT(*)"));
+    left.aggregates.add(Sql.format("COUNT(*)"));
+    StringBuilder condition = new StringBuilder();
+    for (int index = 0; index < right.keys.size(); index++) {
+      String operator = random.nextInt(4) == 0 ? "IS NOT DISTINCT FROM" : "=";
+      condition.append(" AND (l.key%1$d %2$s r.key%1$d)".formatted(index, operator));
+    }
+    if (random.nextInt(3) == 0) {
+      condition.append(
+          " AND l.value%d <= r.value%d"
+              .formatted(left.aggregates.size() - 1, right.aggregates.size() - 1));
+    }
+    StringBuilder items = new StringBuilder("l.*, r.zero AS right_zero");
+    IntStream.range(0, right.keys.size())
+        .forEach(index -> items.append(", r.key%1$d AS right_key%1$d".formatted(index)));
+    IntStream.range(0, right.aggregates.size())
+        .forEach(index -> items.append(", r.value%1$d AS right_value%1$d".formatted(index)));
+    Sql rightQuery = right.printAggregation();
+    Sql joined =
+        Sql.format(
+            "SELECT "
+                + items
+                + " FROM (%s) AS l "
+                + (random.nextBoolean() ? "LEFT " : "")
+                + "JOIN (%s) AS r ON %s"
+                + condition,
+            left.printAggregation(),
+            new Sql(
+                Fixtures.expand(rightQuery.spillway()).replace("TABLE events", "TABLE orders"),
+                rightQuery.duckDb().replace("FROM events", "FROM orders")),
+            new Sql("l.window_end = r.window_end", "TRUE"));
+    return random.nextInt(3) == 0 ? left.addTopK(joined) : joined;
+  }
+
+  /** Returns an aggregation of the rows of a random one, by at most one of its columns. */
+  static Sql generateSecondAggregation(Random random) {
+    RandomQuery query = new RandomQuery(random);
+    Sql grouped = query.printAggregation();
+    List<String> columns = new ArrayList<>();
+    IntStream.range(0, query.keys.size()).forEach(index -> columns.add("key" + index));
+    IntStream.range(0, query.aggregates.size()).forEach(index -> columns.add("value" + index));
+    Collections.shuffle(columns, random);
+    String key = random.nextBoolean() ? "zero" : columns.getFirst();
+    return Sql.format(
+        "SELECT %1$s, COUNT(*) AS n, COUNT(%2$s) AS present, COUNT(DISTINCT %2$s) AS different, MIN(%2$s) AS lowest, MAX(%2$s) AS highest FROM (%%s) AS t GROUP BY %%s%1$s"
+            .formatted(key, columns.getLast()),
+        random.nextInt(3) == 0 ? query.addTopK(grouped) : grouped,
+        new Sql("window_end, ", ""));
   }
 
   private Sql generateAggregate() {

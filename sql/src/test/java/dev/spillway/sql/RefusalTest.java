@@ -102,7 +102,7 @@ class RefusalTest {
       ^SELECT COUNT(*) AS _error FROM $windows $group --> _error is reserved
       ^SELECT DISTINCT k FROM $windows --> use GROUP BY
       SELECT k FROM $windows $group, k ORDER BY ^k LIMIT 3 --> use ROW_NUMBER for top-k
-      SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> JOIN is not supported
+      SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> a JOIN of streams is not supported
       SELECT 1 FROM $windows ^JOIN UNNEST(items) ON quantity > 1 --> put a condition in WHERE
       SELECT 1 FROM $windows, UNNEST(items), ^UNNEST(sizes) --> a view supports one UNNEST
       SELECT ^sku FROM $windows, UNNEST(items) $group --> column sku must be in GROUP BY
@@ -111,7 +111,7 @@ class RefusalTest {
       SELECT 1 FROM ^shop.events --> databases are not supported; write events
       SELECT COUNT(*) FROM $windows $group, ^ROLLUP (k) --> one view for each set of keys
       SELECT 1 FROM ^missing --> unknown table missing; the tables are [events]
-      SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^window_end --> an aggregation of an aggregation
+      SELECT MAX(n) FROM (SELECT window_end, COUNT(*) n FROM $windows $group, k) GROUP BY ^n --> GROUP BY must include window_start
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(^ts), INTERVAL '1' SECOND)) --> declared AS PROCTIME()
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), ^INTERVAL '0.099' SECOND)) --> the window size is 99 ms
       SELECT 1 FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '100' ^MILLISECOND)) --> INTERVAL '0.1' SECOND

@@ -189,11 +189,11 @@ class ViewChainTest {
       CREATE VIEW v AS SELECT k FROM events; CREATE VIEW w AS SELECT k FROM v; CREATE OR REPLACE VIEW v AS SELECT k FROM $windows $group, k --> view w would become invalid (it would have an aggregate
       CREATE VIEW v AS SELECT * FROM nothing --> the views are [flagged, sold, totals, alerts]
       CREATE VIEW v AS SELECT total FROM alerts --> unknown column total
-      CREATE VIEW v AS SELECT SUM(total) FROM totals $group --> an aggregation of an aggregation
-      CREATE VIEW v AS SELECT * FROM TABLE(TUMBLE(TABLE totals, DESCRIPTOR(window_end), INTERVAL '1' MINUTE)) --> a window over an aggregation is not supported
+      CREATE VIEW v AS SELECT SUM(total) FROM totals GROUP BY product --> GROUP BY must include window_start
+      CREATE VIEW v AS SELECT * FROM TABLE(TUMBLE(TABLE totals, DESCRIPTOR(window_end), INTERVAL '1' MINUTE)) --> a window over an aggregation needs its window_time
       CREATE VIEW v AS SELECT addLength(1, product) FROM totals --> cannot run after the aggregate
       CREATE VIEW v AS SELECT PROCTIME() FROM totals --> a group has no arrival time
-      CREATE VIEW v AS SELECT 1 FROM totals a JOIN totals b ON a.product = b.product --> JOIN is not supported
+      CREATE VIEW v AS SELECT 1 FROM totals a JOIN totals b ON a.product = b.product --> ON must include window_start
       """)
   void refusesScript(String script, String reason) {
     assertThatThrownBy(() -> applyScript(CHAIN, script))

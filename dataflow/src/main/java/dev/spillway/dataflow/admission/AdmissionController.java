@@ -45,6 +45,7 @@ public final class AdmissionController implements Admission {
   private final BiConsumer<Long, List<BatchDescriptor>> sealListener;
   private final AdmissionMetrics metrics;
   private final WindowDelays delays;
+  private final LargeRowStreams largeRowStreams = new LargeRowStreams();
   private final StepBacklogs stepBacklogs;
   private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
   private final BacklogEstimate backlog = new BacklogEstimate();
@@ -99,6 +100,7 @@ public final class AdmissionController implements Admission {
     delays.update(
         oldestEnds, sumLaterInputMillis(oldestEnds), state.getTimeMillis(), log.isServing());
     waitingInput.update(state);
+    largeRowStreams.update(state);
     List<Refusal> refusals = sampleRefusals();
     report =
         new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals)
@@ -161,7 +163,8 @@ public final class AdmissionController implements Admission {
                     table.id(),
                     refusal.cause(),
                     refusal.reason() + describeLateStep(table),
-                    refusal.isClusterWide()));
+                    refusal.isClusterWide()))
+        .map(largeRowStreams::addAdvice);
   }
 
   /**
@@ -197,8 +200,10 @@ public final class AdmissionController implements Admission {
 
   /** Checks the one limit that each admitted batch can reach. */
   private Optional<Refusal> findBacklogRefusal(TableLoad load) {
-    return limits.findBacklogRefusal(
-        load, backlog.computeMillis(load.tableId()), delays.isRecovering(load.tableId()));
+    return limits
+        .findBacklogRefusal(
+            load, backlog.computeMillis(load.tableId()), delays.isRecovering(load.tableId()))
+        .map(largeRowStreams::addAdvice);
   }
 
   /**

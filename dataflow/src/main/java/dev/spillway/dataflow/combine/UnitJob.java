@@ -66,7 +66,10 @@ final class UnitJob implements JobListener {
   /** Whether a window ends with the slice. Only such jobs are recorded in the stage metrics. */
   private final boolean endsWindow;
 
-  /** Whether the job computes a shard or began after its slice had closed, as for a late node. */
+  /**
+   * Whether the job computes a shard or began after its table's slice had closed, as for a late
+   * node.
+   */
   private final boolean isRecovery;
 
   /**
@@ -143,8 +146,8 @@ final class UnitJob implements JobListener {
     tableWork = table.getWork();
     long deadlineMillis = getDeadlineMillis();
     endsWindow = deadlineMillis == slice.endMillis();
-    trace = DelayTrace.startAt(deadlineMillis);
-    isRecovery = slice.isClosed() || !part.isWhole();
+    trace = DelayTrace.startAt(slice.isDerived() ? slice.getCloseMillis() : deadlineMillis);
+    isRecovery = (slice.isClosed() && !slice.isDerived()) || !part.isWhole();
     if (isRecovery) {
       endStep(Step.FAILOVER, findIngestNodeId());
     }
@@ -403,7 +406,7 @@ final class UnitJob implements JobListener {
         (target, output) -> {
           ContributionId id = new ContributionId(target, part);
           contributions.add(
-              new Contribution(id, slice.endMillis(), trace, output.spilledRows, output.rows));
+              new Contribution(id, slice.getCloseMillis(), trace, output.spilledRows, output.rows));
           output.spilledRows.ifPresent(_ -> spilledTargets.add(target));
         });
     table.close();

@@ -6,6 +6,7 @@ import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.ResultChunk;
+import dev.spillway.engine.batch.BatchExtent;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.PendingWindow;
@@ -13,6 +14,7 @@ import dev.spillway.log.state.ResultHeader;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
@@ -150,7 +152,8 @@ final class ResultSender {
             chunk.deadLetterDigest(),
             target.generation(),
             chunk.partition(),
-            chunk.steps());
+            chunk.steps(),
+            result.stage.hasInnerRows() ? BatchExtent.listAll(chunk.batches()) : List.of());
     int byteCount = chunk.batches().remaining();
     quota.recordChunk(
         result.getWindow().tableId(), target.outputId(), result.getWindow().getName(), byteCount);

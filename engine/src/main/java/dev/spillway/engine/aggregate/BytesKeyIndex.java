@@ -237,13 +237,33 @@ final class BytesKeyIndex implements KeyIndex {
     byte[] bytes = getKeyPage(group);
     long hash = 0;
     for (int keyIndex : keyIndexes) {
-      int position = getKeyOffset(group);
-      for (int skippedCount = 0; skippedCount < keyIndex; skippedCount++) {
-        position = KeyEncoding.skip(bytes, position);
-      }
+      int position = findKeyPosition(group, keyIndex);
       hash = Bytes.computeHash(bytes, position, KeyEncoding.skip(bytes, position) - position, hash);
     }
     return hash;
+  }
+
+  boolean isKeyNull(int group, int keyIndex) {
+    return getKeyPage(group)[findKeyPosition(group, keyIndex)] == 0;
+  }
+
+  /** Returns whether the first {@code keyCount} keys of two groups are equal. */
+  boolean hasSamePrefix(int left, int right, int keyCount) {
+    return Arrays.equals(
+        getKeyPage(left),
+        getKeyOffset(left),
+        findKeyPosition(left, keyCount),
+        getKeyPage(right),
+        getKeyOffset(right),
+        findKeyPosition(right, keyCount));
+  }
+
+  private int findKeyPosition(int group, int keyIndex) {
+    int position = getKeyOffset(group);
+    for (int skippedCount = 0; skippedCount < keyIndex; skippedCount++) {
+      position = KeyEncoding.skip(getKeyPage(group), position);
+    }
+    return position;
   }
 
   private long computeHash(int group, boolean includesAllKeys) {

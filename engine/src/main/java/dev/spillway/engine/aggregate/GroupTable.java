@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.FanOut;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -18,9 +19,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The groups of one view with their partial aggregates. Executors, combiners and mergers all use
@@ -36,6 +39,7 @@ public final class GroupTable implements OutputState, GroupSource {
   private final boolean hasFinishedCandidates;
   private final KeyIndex keys;
   private final Accumulator[] accumulators;
+  private final @Nullable PartnerIndex partners;
   private int capacity;
 
   /** The groups of a shared key index for which every row has failed in this view. */
@@ -68,6 +72,8 @@ public final class GroupTable implements OutputState, GroupSource {
     keyTypes = listKeyTypes(view);
     aggregates = view.aggregates();
     hasFinishedCandidates = view.hasFinishedCandidates();
+    Optional<FanOut> fanOut = view.findFanOut();
+    partners = fanOut.isPresent() ? new PartnerIndex(fanOut.get(), (BytesKeyIndex) keys) : null;
   }
 
   private static List<DataType> listKeyTypes(ViewDefinition view) {
@@ -239,7 +245,43 @@ public final class GroupTable implements OutputState, GroupSource {
         members[keyGroup][sizes[keyGroup]++] = group;
       }
     }
+    int broadcastGroup = partners == null ? PartnerIndex.NO_PARTNER : partners.findBroadcastGroup();
+    for (int keyGroup = 0;
+        broadcastGroup >= 0 && !emptyGroups.get(broadcastGroup) && keyGroup < keyGroupCount;
+        keyGroup++) {
+      if (keyGroup != keyGroupByGroup[broadcastGroup]) {
+        members[keyGroup] = Arrays.copyOf(members[keyGroup], sizes[keyGroup] + 1);
+        members[keyGroup][sizes[keyGroup]] = broadcastGroup;
+      }
+    }
     return members;
+  }
+
+  /**
+   * Gives the groups of a {@link FanOut} the aggregates of their partners. All must be complete.
+   */
+  public void linkPartners() {
+    if (partners != null && !partners.isLinked()) {
+      int[] groups = listGroups();
+      sortGroups(groups);
+      var _ = partners.linkGroups(groups, PartnerIndex.NO_PARTNER);
+    }
+  }
+
+  /**
+   * As {@link #linkPartners}, for one key range. It takes the last partner of the earlier ranges,
+   * and returns that for the next one, encoded.
+   */
+  Optional<ByteBuffer> linkPartners(int[] sortedGroups, Optional<ByteBuffer> previousPartner) {
+    if (partners == null) {
+      return Optional.empty();
+    }
+    int previous =
+        previousPartner
+            .map(encoded -> mergeGroups(encoded.duplicate())[0])
+            .orElse(PartnerIndex.NO_PARTNER);
+    int last = partners.linkGroups(sortedGroups, previous);
+    return last == previous ? previousPartner : Optional.of(encodeGroups(new int[] {last}));
   }
 
   /** Cuts {@code groups} into slices of about {@code byteCount}, without the sets above that. */
@@ -268,7 +310,8 @@ public final class GroupTable implements OutputState, GroupSource {
   }
 
   public int getVirtualGroup(int group, KeyGroups keyGroups) {
-    return keyGroups.getVirtualGroup(keys.computeKeyHash(group));
+    return keyGroups.getVirtualGroup(
+        partners == null ? keys.computeKeyHash(group) : partners.computeHash(group));
   }
 
   public int getResultGroup(int group, KeyGroups resultGroups) {
@@ -349,9 +392,12 @@ public final class GroupTable implements OutputState, GroupSource {
     if (includesKeys) {
       keys.write(writer, groups);
     }
-    for (Accumulator accumulator : accumulators) {
+    for (int index = 0; index < accumulators.length; index++) {
+      Accumulator accumulator = accumulators[index];
       if (accumulator instanceof ValueSetAccumulator sets && maxSetBytes != NO_SET_LIMIT) {
         sets.writeSmallSets(writer, groups, maxSetBytes);
+      } else if (partners != null && partners.suppliesAggregate(index)) {
+        accumulator.write(writer, partners.listPartners(groups, 0, groups.length));
       } else {
         accumulator.write(writer, groups);
       }
@@ -397,7 +443,12 @@ public final class GroupTable implements OutputState, GroupSource {
   @Override
   public void loadResults(int[] groups, int start, int count, ValueVector[] resultVectors) {
     for (int index = 0; index < accumulators.length; index++) {
-      accumulators[index].loadAll(groups, start, count, resultVectors[index]);
+      if (partners != null && partners.suppliesAggregate(index)) {
+        accumulators[index].loadAll(
+            partners.listPartners(groups, start, count), 0, count, resultVectors[index]);
+      } else {
+        accumulators[index].loadAll(groups, start, count, resultVectors[index]);
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The groups of a view as runs of blocks in key order, which need not be in memory. A key can be in
@@ -70,9 +72,15 @@ public final class SortedRuns {
   public Iterator<Range> readRanges() {
     return Iterators.transform(
         new RangeReader(runs),
-        range -> {
-          largeSets.attachTo(range.table, range.groups);
-          return range;
+        new Function<>() {
+          private Optional<ByteBuffer> lastPartner = Optional.empty();
+
+          @Override
+          public Range apply(Range range) {
+            largeSets.attachTo(range.table, range.groups);
+            lastPartner = range.table.linkPartners(range.groups, lastPartner);
+            return range;
+          }
         });
   }
 

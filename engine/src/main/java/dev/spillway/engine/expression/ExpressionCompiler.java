@@ -261,6 +261,10 @@ public final class ExpressionCompiler {
       case IN -> Comparisons.bindIn(call, first, result);
       case GREATEST -> Comparisons.bindExtreme(1, arguments, result);
       case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
+      case RAISE ->
+          row ->
+              result.setFailure(
+                  row, "a row of an inner aggregation has failed: " + first.getString(row));
       case TUPLE -> new TupleFunction(arguments, result);
       case LOOKUP ->
           new LookupFunction(

@@ -77,7 +77,23 @@ public record Catalog(
       return new TablePlan(table, List.of(RowView.create(table)));
     }
     return new TablePlan(
-        table, views.stream().filter(view -> view.tableId() == table.id()).toList());
+        table, listScans().stream().filter(view -> view.tableId() == table.id()).toList());
+  }
+
+  /** Returns the views, or their inner views, that read a table. */
+  public List<ViewDefinition> listScans() {
+    return views.stream().flatMap(view -> view.listScans().stream()).toList();
+  }
+
+  public Optional<ViewDefinition> findScan(int id) {
+    return listScans().stream().filter(scan -> scan.id() == id).findFirst();
+  }
+
+  /** Finds a view by its id, or by that of one of its inner views. */
+  public Optional<ViewDefinition> findEnclosingView(int id) {
+    return views.stream()
+        .filter(view -> view.listMembers().stream().anyMatch(member -> member.id() == id))
+        .findFirst();
   }
 
   public void writeTo(WireWriter writer) {

@@ -10,7 +10,9 @@ public final class PlanSize {
 
   /** Returns the expression nodes of {@code view}. */
   public static long countNodes(ViewDefinition view) {
-    return countNodes(view.listRecordExpressions()) + countNodes(view.listGroupExpressions());
+    return countNodes(view.listRecordExpressions())
+        + countNodes(view.listGroupExpressions())
+        + view.listInputs().stream().mapToLong(PlanSize::countNodes).sum();
   }
 
   /** Returns the columns of {@code table} and the nodes of their types and expressions. */

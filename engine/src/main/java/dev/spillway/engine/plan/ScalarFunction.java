@@ -188,5 +188,7 @@ public enum ScalarFunction {
    * (BIGINT literal id, STRING literal name, the values of a primary key...) to ELEMENT_ROW: the
    * row of a keyed table, or NULL. See {@link Lookup}.
    */
-  LOOKUP
+  LOOKUP,
+  /** (STRING) to BOOLEAN: a failure with that reason. SQL has no name for it. */
+  RAISE
 }

@@ -3,6 +3,7 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * Ranks the groups that pass HAVING and keeps those of each partition with a rank up to {@code
@@ -37,6 +38,17 @@ public record TopK(
   /** Returns whether {@link #limit} bounds the number of groups that a window keeps. */
   public boolean isBoundedByLimit() {
     return partitionKeys.isEmpty() && function == RankFunction.ROW_NUMBER;
+  }
+
+  TopK mapExpressions(UnaryOperator<Expression> mapper) {
+    List<SortKey> mappedKeys =
+        sortKeys.stream()
+            .map(
+                key ->
+                    new SortKey(mapper.apply(key.expression()), key.descending(), key.nullsFirst()))
+            .toList();
+    return new TopK(
+        partitionKeys, mappedKeys, limit, mapper.apply(filter), function, orderKeyCount);
   }
 
   public void writeTo(WireWriter writer) {

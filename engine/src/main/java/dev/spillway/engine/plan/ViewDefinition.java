@@ -110,6 +110,104 @@ public record ViewDefinition(
     return shape instanceof ViewShape.RowStream;
   }
 
+  /** Returns whether it is {@link ViewShape.Derived}. Its table is then that of its first scan. */
+  public boolean isDerived() {
+    return shape instanceof ViewShape.Derived;
+  }
+
+  /** Returns whether its windows, or those of its inner views, divide the event time. */
+  public boolean isByEventTime() {
+    return listInputs().isEmpty()
+        ? window.isByEventTime()
+        : listInputs().getFirst().isByEventTime();
+  }
+
+  /** Returns the inner views whose rows it reads. */
+  public List<ViewDefinition> listInputs() {
+    return shape instanceof ViewShape.Derived derived ? derived.inputs() : List.of();
+  }
+
+  public Optional<FanOut> findFanOut() {
+    return shape instanceof ViewShape.Derived derived ? derived.fanOut() : Optional.empty();
+  }
+
+  /** Returns its inner views at any depth, each after those that it reads, and last itself. */
+  public List<ViewDefinition> listMembers() {
+    List<ViewDefinition> members = new ArrayList<>();
+    listInputs().forEach(input -> members.addAll(input.listMembers()));
+    members.add(this);
+    return members;
+  }
+
+  /** Returns those of {@link #listMembers} that read a table. */
+  public List<ViewDefinition> listScans() {
+    return listMembers().stream().filter(member -> !member.isDerived()).toList();
+  }
+
+  /** Returns a copy with {@code mapper} applied to each of {@link #listScans}. */
+  public ViewDefinition mapScans(UnaryOperator<ViewDefinition> mapper) {
+    return isDerived()
+        ? withInputs(listInputs().stream().map(input -> input.mapScans(mapper)).toList())
+        : mapper.apply(this);
+  }
+
+  /** Returns a copy with other {@link #listInputs}, if it is derived. */
+  public ViewDefinition withInputs(List<ViewDefinition> inputs) {
+    return shape instanceof ViewShape.Derived derived
+        ? withShape(new ViewShape.Derived(inputs, derived.columns(), derived.fanOut()))
+        : this;
+  }
+
+  public ViewDefinition withShape(ViewShape other) {
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        tableId,
+        window,
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        having,
+        topK,
+        outputs,
+        other);
+  }
+
+  /** Returns the id of its table, or of the table that {@link #createInputPlan} makes up. */
+  public int getSourceId() {
+    return isDerived() ? listInputs().getFirst().id() : tableId;
+  }
+
+  /** Returns the plan by which executors read the rows of its inner views. It must be derived. */
+  public TablePlan createInputPlan() {
+    List<Column> columns = ((ViewShape.Derived) shape).columns();
+    return new TablePlan(
+        new TableDefinition(getSourceId(), name, "", false, columns, List.of()),
+        List.of(withInputs(List.of())));
+  }
+
+  /** Returns a copy with {@code others}, to which {@code mapper} adapts each group expression. */
+  public ViewDefinition withAggregates(List<Aggregate> others, UnaryOperator<Expression> mapper) {
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        tableId,
+        window,
+        unnest,
+        filter,
+        groupKeys,
+        others,
+        mapper.apply(having),
+        topK.map(ranking -> ranking.mapExpressions(mapper)),
+        outputs.stream()
+            .map(output -> new NamedExpression(output.name(), mapper.apply(output.expression())))
+            .toList(),
+        shape);
+  }
+
   /** Returns the time between the ends of two consecutive windows. */
   public long windowMillis() {
     return window.stepMillis();
@@ -123,6 +221,11 @@ public record ViewDefinition(
         && filter.equals(other.filter)
         && groupKeys.equals(other.groupKeys)
         && aggregates.equals(other.aggregates);
+  }
+
+  /** Returns whether {@code other} makes the same rows of the same groups. */
+  public boolean hasSameSelection(ViewDefinition other) {
+    return having.equals(other.having) && topK.equals(other.topK) && outputs.equals(other.outputs);
   }
 
   /** Returns a copy whose tables hold the results of the aggregates, instead of their states. */
@@ -209,7 +312,8 @@ public record ViewDefinition(
     if (topK.isPresent() && !topK.get().partitionKeys().isEmpty()) {
       return topK.get().partitionKeys();
     }
-    return IntStream.range(0, groupKeys.size()).boxed().toList();
+    int joinKeyCount = findFanOut().map(FanOut::joinKeyCount).orElse(0);
+    return IntStream.range(0, joinKeyCount > 0 ? joinKeyCount : groupKeys.size()).boxed().toList();
   }
 
   /**
@@ -219,6 +323,7 @@ public record ViewDefinition(
   public List<NamedExpression> listKeyOutputs() {
     List<NamedExpression> keyOutputs = new ArrayList<>();
     BitSet selectedKeys = new BitSet();
+    findFanOut().ifPresent(fanOut -> fanOut.impliedKeys().forEach(selectedKeys::set));
     for (NamedExpression output : outputs) {
       if (output.expression() instanceof Expression.GroupKeyReference key
           && !selectedKeys.get(key.index())) {
@@ -226,7 +331,7 @@ public record ViewDefinition(
         keyOutputs.add(output);
       }
     }
-    return keyOutputs.size() == groupKeys.size() ? keyOutputs : List.of();
+    return selectedKeys.cardinality() == groupKeys.size() ? keyOutputs : List.of();
   }
 
   /** Returns the expressions that are evaluated before aggregation. */
@@ -321,9 +426,11 @@ public record ViewDefinition(
     return false;
   }
 
-  /** Returns the function of each UDF call. */
+  /** Returns the function of each UDF call, also of its inner views. */
   public Stream<FunctionDefinition> listFunctions() {
-    return listRecordExpressions().stream().flatMap(Expression::listFunctions);
+    return Stream.concat(
+        listRecordExpressions().stream().flatMap(Expression::listFunctions),
+        listInputs().stream().flatMap(ViewDefinition::listFunctions));
   }
 
   /** Returns a copy with {@code mapper} applied to each of {@link #listRecordExpressions}. */

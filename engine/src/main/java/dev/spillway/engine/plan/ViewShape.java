@@ -3,6 +3,8 @@ package dev.spillway.engine.plan;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import java.util.List;
+import java.util.Optional;
 
 /** What a {@link ViewDefinition} reads, and whether it aggregates that. */
 public sealed interface ViewShape {
@@ -21,10 +23,31 @@ public sealed interface ViewShape {
     public static final int FIRST_OUTPUT_KEY_INDEX = 2;
   }
 
+  /**
+   * The view aggregates or joins the rows of <em>inner views</em>. Those belong to it alone and
+   * publish nothing. Their committed results are its input, as if they were the batches of a table
+   * with {@code columns}, whose arrival time is their {@code window_time}.
+   *
+   * @param inputs one inner view, or two of the same windows. A slice's plan omits them
+   */
+  record Derived(List<ViewDefinition> inputs, List<Column> columns, Optional<FanOut> fanOut)
+      implements ViewShape {
+    public Derived {
+      inputs = List.copyOf(inputs);
+      columns = List.copyOf(columns);
+    }
+  }
+
   default void writeTo(WireWriter writer) {
     switch (this) {
       case Aggregation _ -> writer.writeByte(0);
       case RowStream _ -> writer.writeByte(1);
+      case Derived derived -> {
+        writer.writeByte(2).writeList(derived.inputs, ViewDefinition::writeTo);
+        writer
+            .writeList(derived.columns, Column::writeTo)
+            .writeOptional(derived.fanOut, FanOut::writeTo);
+      }
     }
   }
 
@@ -33,6 +56,11 @@ public sealed interface ViewShape {
     return switch (tag) {
       case 0 -> new Aggregation();
       case 1 -> new RowStream();
+      case 2 ->
+          new Derived(
+              reader.readList(ViewDefinition::readFrom),
+              reader.readList(Column::readFrom),
+              reader.readOptional(FanOut::readFrom));
       default -> throw new FormatException("unknown tag " + tag + " of a view's shape");
     };
   }

@@ -17,6 +17,8 @@ import java.util.function.UnaryOperator;
  * @param offsetMillis the start of some window. It is reduced to the first one from the epoch on
  * @param eventTime the record expression of the window's time, unless that is the arrival time
  * @param assignment present only in the window of a {@link Collector}
+ * @param isInherited whether the windows are those of inner views, whose rows cover them wholly.
+ *     Each step then has only its own input
  */
 public record Window(
     Kind kind,
@@ -24,7 +26,8 @@ public record Window(
     long stepMillis,
     long offsetMillis,
     Optional<Expression> eventTime,
-    Optional<StepAssignment> assignment) {
+    Optional<StepAssignment> assignment,
+    boolean isInherited) {
   /** The longest TUMBLE that is merged from its panes at its end, without running state. */
   private static final long MAX_STATELESS_MILLIS = 60_000;
 
@@ -53,7 +56,13 @@ public record Window(
 
   /** Creates windows of arrival time. */
   public Window(Kind kind, long sizeMillis, long stepMillis, long offsetMillis) {
-    this(kind, sizeMillis, stepMillis, offsetMillis, Optional.empty(), Optional.empty());
+    this(kind, sizeMillis, stepMillis, offsetMillis, Optional.empty(), Optional.empty(), false);
+  }
+
+  /** Returns the same windows for a view that reads the rows of these. */
+  public Window toInherited() {
+    return new Window(
+        kind, sizeMillis, stepMillis, offsetMillis, Optional.empty(), Optional.empty(), true);
   }
 
   public static Window tumble(long sizeMillis) {
@@ -61,11 +70,12 @@ public record Window(
   }
 
   public Window withEventTime(Optional<Expression> time) {
-    return new Window(kind, sizeMillis, stepMillis, offsetMillis, time, assignment);
+    return new Window(kind, sizeMillis, stepMillis, offsetMillis, time, assignment, isInherited);
   }
 
   Window withAssignment(StepAssignment steps) {
-    return new Window(kind, sizeMillis, stepMillis, offsetMillis, eventTime, Optional.of(steps));
+    return new Window(
+        kind, sizeMillis, stepMillis, offsetMillis, eventTime, Optional.of(steps), isInherited);
   }
 
   public boolean isByEventTime() {
@@ -97,7 +107,7 @@ public record Window(
 
   /** Returns whether the view keeps its aggregates from one pane to the next. */
   public boolean hasRunningState() {
-    return isByEventTime() ? kind != Kind.TUMBLE : isLong() || offsetMillis != 0;
+    return !isInherited && (isByEventTime() ? kind != Kind.TUMBLE : isLong() || offsetMillis != 0);
   }
 
   /** Returns the number of steps of the longest window. */
@@ -128,7 +138,7 @@ public record Window(
 
   public void writeTo(WireWriter writer) {
     writer.writeVarLong(sizeMillis).writeEnum(kind);
-    writer.writeVarLong(stepMillis).writeVarLong(offsetMillis);
+    writer.writeVarLong(stepMillis).writeVarLong(offsetMillis).writeBoolean(isInherited);
     writer.writeBoolean(isByEventTime()).writeBoolean(assignment.isPresent());
     if (eventTime.isPresent()) {
       eventTime.get().writeTo(writer);
@@ -153,6 +163,7 @@ public record Window(
     Kind kind = reader.readEnum(Kind.values());
     long stepMillis = reader.readVarLong();
     long offsetMillis = reader.readVarLong();
+    boolean isInherited = reader.readBoolean();
     boolean hasEventTime = reader.readBoolean();
     boolean hasAssignment = reader.readBoolean();
     return new Window(
@@ -161,6 +172,7 @@ public record Window(
         stepMillis,
         offsetMillis,
         hasEventTime ? Optional.of(Expression.readFrom(reader)) : Optional.empty(),
-        hasAssignment ? Optional.of(StepAssignment.readFrom(reader)) : Optional.empty());
+        hasAssignment ? Optional.of(StepAssignment.readFrom(reader)) : Optional.empty(),
+        isInherited);
   }
 }

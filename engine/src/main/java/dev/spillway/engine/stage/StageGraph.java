@@ -47,7 +47,10 @@ public record StageGraph(List<Stage> stages) {
 
   /** Returns whether a window of {@code view} can extend over the end of a pane. */
   public static boolean hasPanes(ViewDefinition view) {
-    return !view.window().isByEventTime() && PANE_MILLIS % view.windowMillis() != 0;
+    Window window = view.window();
+    return !window.isByEventTime()
+        && !window.isInherited()
+        && PANE_MILLIS % window.stepMillis() != 0;
   }
 
   public static StageGraph forPane(ViewDefinition view) {

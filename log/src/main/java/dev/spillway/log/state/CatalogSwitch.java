@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,6 +32,7 @@ final class CatalogSwitch {
 
   private final Map<Integer, TableInput> tables;
   private final Map<Integer, OutputState> views;
+  private final InnerViewTable innerViews;
   private final Catalog current;
   private final Catalog next;
   private final ClusterSettings settings;
@@ -56,7 +58,9 @@ final class CatalogSwitch {
     Stream<Window> streamWindows(long timeMillis) {
       return Stream.concat(
           output.getVersion(timeMillis).view().stream().map(ViewDefinition::window),
-          Stream.of(view.window()).filter(window -> !window.hasRunningState()));
+          view.listMembers().stream()
+              .map(ViewDefinition::window)
+              .filter(window -> !window.hasRunningState() && !window.isInherited()));
     }
   }
 
@@ -65,12 +69,14 @@ final class CatalogSwitch {
       Catalog next,
       Map<Integer, TableInput> tables,
       Map<Integer, OutputState> views,
+      InnerViewTable innerViews,
       ClusterSettings settings,
       long nowMillis,
       int entryVersion) {
     this.entryVersion = entryVersion;
     this.tables = tables;
     this.views = views;
+    this.innerViews = innerViews;
     this.current = current;
     this.next = next;
     this.settings = settings;
@@ -86,13 +92,26 @@ final class CatalogSwitch {
         continue;
       }
       if (redefinedTables.stream()
-          .anyMatch(table -> table.id() == view.tableId() || output.readsTable(table.id()))) {
+          .anyMatch(table -> streamTableIds(output, view).anyMatch(id -> id == table.id()))) {
         jointChanges.add(createChange(output, view, getEarliestJointSwitch(), false));
       } else if (!output.getLatestVersion().getValue().view().equals(Optional.of(view))) {
         separateChanges.add(
-            createChange(output, view, getStatementStart(output, view), canStartEarly(view)));
+            createChange(
+                output,
+                view,
+                getStatementStart(output, view),
+                !hasInnerViews(output, view) && canStartEarly(view)));
       }
     }
+  }
+
+  /** Returns the tables that {@code view} and the unfinished versions of its output read. */
+  private IntStream streamTableIds(OutputState output, ViewDefinition view) {
+    return IntStream.concat(
+        view.listScans().stream().mapToInt(ViewDefinition::tableId),
+        innerViews.listFamily(output).stream()
+            .flatMap(member -> member.getVersions().stream())
+            .mapToInt(OutputState.Version::tableId));
   }
 
   /** Returns why the change is refused. */
@@ -110,6 +129,7 @@ final class CatalogSwitch {
                     .filter(
                         view ->
                             Stream.ofNullable(views.get(view.id()))
+                                .flatMap(output -> innerViews.listFamily(output).stream())
                                 .anyMatch(output -> output.joinsTable(id -> id == table.id())))
                     .map(
                         view ->
@@ -191,6 +211,11 @@ final class CatalogSwitch {
     return startMillis;
   }
 
+  private static boolean hasInnerViews(OutputState output, ViewDefinition view) {
+    return view.isDerived()
+        || output.getVersions().stream().anyMatch(OutputState.Version::isDerived);
+  }
+
   private boolean canStartEarly(ViewDefinition view) {
     TableInput input = tables.get(view.tableId());
     return input != null
@@ -221,7 +246,14 @@ final class CatalogSwitch {
     for (ViewChange change : changes) {
       OutputState output = change.output;
       updateEarlyVersions(change, switchMillis);
-      if (entryVersion > 4) {
+      if (hasInnerViews(output, change.view)) {
+        innerViews.switchFamily(
+            change.view,
+            switchMillis,
+            settings,
+            entryVersion,
+            (previous, scan) -> hasSameAggregate(previous, scan, switchMillis));
+      } else if (entryVersion > 4) {
         output.switchVersion(
             switchMillis,
             switchMillis,
@@ -244,10 +276,7 @@ final class CatalogSwitch {
     if (!view.window().hasRunningState()) {
       return 0;
     }
-    // The log of the first unpublished step has only what that step's present version needs.
-    OutputState.Version previous =
-        output.getVersion(
-            switchMillis > output.getNextWindowStart() ? switchMillis - 1 : switchMillis);
+    OutputState.Version previous = output.getVersionBefore(switchMillis);
     return hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)
         ? previous.stateStartMillis()
         : switchMillis;
@@ -262,7 +291,7 @@ final class CatalogSwitch {
     }
     // A scheduled change of the columns leaves it open for which ones an earlier version was made.
     if (input.getColumnSwitchMillis() >= switchMillis
-        && !current.findView(view.id()).equals(Optional.of(previous))) {
+        && !current.findScan(view.id()).equals(Optional.of(previous))) {
       return false;
     }
     Map<Integer, Column> columns =
@@ -306,10 +335,13 @@ final class CatalogSwitch {
   private ViewChange createChange(
       OutputState output, ViewDefinition view, long minMillis, boolean isEarly) {
     IntToLongFunction getEarliest = isEarly ? this::getLastSliceEnd : this::getEarliestSwitch;
-    long earliestMillis =
-        Math.max(getFirstFreeMillis(output), getEarliest.applyAsLong(view.tableId()));
-    for (OutputState.Version version : output.getVersions()) {
-      earliestMillis = Math.max(earliestMillis, getEarliest.applyAsLong(version.tableId()));
+    long earliestMillis = streamTableIds(output, view).mapToLong(getEarliest).max().orElseThrow();
+    for (OutputState member : innerViews.listFamily(output)) {
+      earliestMillis = Math.max(earliestMillis, getFirstFreeMillis(member));
+    }
+    if (hasInnerViews(output, view)) {
+      // No inner view that a scheduled version has started or ended then needs to be undone.
+      earliestMillis = Math.max(earliestMillis, output.getLatestVersion().getKey());
     }
     return new ViewChange(output, view, Math.max(earliestMillis, minMillis), isEarly);
   }

@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -109,8 +110,7 @@ final class CollectorTable {
   private static Catalog replaceViews(Catalog catalog, List<ViewDefinition> collectors) {
     List<ViewDefinition> scanning =
         Stream.concat(
-                catalog.views().stream().filter(view -> !view.window().isByEventTime()),
-                collectors.stream())
+                catalog.views().stream().filter(view -> !view.isByEventTime()), collectors.stream())
             .toList();
     return new Catalog(
         catalog.nextId(), catalog.tables(), scanning, catalog.functions(), catalog.queries());
@@ -121,16 +121,16 @@ final class CollectorTable {
    * table.
    */
   private static List<ViewDefinition> listKeptViews(Catalog current, Catalog next) {
-    return next.views().stream()
+    return next.listScans().stream()
         .filter(view -> view.window().isByEventTime())
         .filter(
-            view -> current.findView(view.id()).filter(old -> hasSameClock(old, view)).isPresent())
+            view -> current.findScan(view.id()).filter(old -> hasSameClock(old, view)).isPresent())
         .toList();
   }
 
   private static boolean hasSameClock(ViewDefinition old, ViewDefinition view) {
-    return old.window().isByEventTime() == view.window().isByEventTime()
-        && (!view.window().isByEventTime() || old.tableId() == view.tableId());
+    return old.isByEventTime() == view.isByEventTime()
+        && (!view.isByEventTime() || old.tableId() == view.tableId());
   }
 
   /** Returns why the views by event time cannot follow {@code next}. */
@@ -167,8 +167,7 @@ final class CollectorTable {
   /**
    * Returns {@code view}, which is compiled for {@code current}, for the columns of {@code next}.
    */
-  private static Optional<ViewDefinition> rebind(
-      ViewDefinition view, Catalog current, Catalog next) {
+  static Optional<ViewDefinition> rebind(ViewDefinition view, Catalog current, Catalog next) {
     Map<Integer, Column> columns =
         ViewColumns.getUsedColumns(view, current.findTable(view.tableId()).orElseThrow());
     return next.findTable(view.tableId())
@@ -177,7 +176,7 @@ final class CollectorTable {
   }
 
   private static boolean hasSameAggregate(ViewDefinition view, Catalog current, Catalog next) {
-    return rebind(current.findView(view.id()).orElseThrow(), current, next)
+    return rebind(current.findScan(view.id()).orElseThrow(), current, next)
         .filter(view::hasSameAggregate)
         .isPresent();
   }
@@ -191,7 +190,7 @@ final class CollectorTable {
    * Returns an event time after that of all events that a new collector will not read, or 0 if
    * there are none.
    */
-  private long getEarliestStart(TableDefinition table) {
+  long getEarliestStart(TableDefinition table) {
     TableInput input = Objects.requireNonNull(tables.get(table.id()));
     long horizonMillis =
         input.getEarliestSwitchMillis() + Collector.WINDOW_MILLIS + table.getMaxLeadMillis();
@@ -221,16 +220,17 @@ final class CollectorTable {
         : latest.getValue().alignEnd(freeMillis - 1);
   }
 
+  /** Returns the first time from {@code minMillis} at which a new view can start. */
+  static long alignFirstStart(Window window, long minMillis) {
+    long stepEndMillis = window.getStepEnd(minMillis - 1);
+    long secondEndMillis = Math.ceilDiv(minMillis, StageGraph.PANE_MILLIS) * StageGraph.PANE_MILLIS;
+    return window.isLong() ? Math.min(stepEndMillis, secondEndMillis) : stepEndMillis;
+  }
+
   /** Returns the output of a new view by event time. */
   OutputState createViewOutput(ViewDefinition view, OutputState.Version version, Catalog catalog) {
     long startMillis = getEarliestStart(catalog.findTable(view.tableId()).orElseThrow());
-    if (startMillis > 0) {
-      long stepEndMillis = version.alignEnd(startMillis - 1);
-      long secondEndMillis =
-          Math.ceilDiv(startMillis, StageGraph.PANE_MILLIS) * StageGraph.PANE_MILLIS;
-      startMillis =
-          view.window().isLong() ? Math.min(stepEndMillis, secondEndMillis) : stepEndMillis;
-    }
+    startMillis = startMillis == 0 ? 0 : alignFirstStart(view.window(), startMillis);
     return new OutputState(
         view.getOutputId(), view.name(), version.withStateStart(startMillis), startMillis);
   }

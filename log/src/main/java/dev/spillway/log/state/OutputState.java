@@ -55,9 +55,18 @@ final class OutputState {
   /** The steps of a view by event time. All times of such an output are event times. */
   private final @Nullable EventSteps eventSteps;
 
+  private final boolean isByArrivalTime;
+
+  /** It exists from the first version that reads inner views. */
+  private @Nullable DerivedInput derivedInput;
+
+  /** Null unless it is an inner view. */
+  private @Nullable InnerRole innerRole;
+
   /**
    * One definition of an output. Dead letters have a single one, without a {@code view}.
    *
+   * @param tableId see {@link ViewDefinition#getSourceId}
    * @param partitionCount the partitions over which it would spread its rows in a new stream
    * @param partitionKeys the indexes of the group keys whose hash selects a row's partition, as in
    *     the view's earlier versions. It is empty if a row's result group selects it
@@ -87,7 +96,7 @@ final class OutputState {
 
     static Version forView(ViewDefinition view, ClusterSettings settings) {
       return new Version(
-          view.tableId(),
+          view.getSourceId(),
           view.windowMillis(),
           settings.getResultGroupCount(view),
           Optional.of(view),
@@ -112,7 +121,7 @@ final class OutputState {
       if (entryVersion > 7 && usesOnlyFirstPartition()) {
         boolean isPinned = nextPartitionCount > 1 && PartitionKeys.hasSameKeys(current, next);
         return new Version(
-            next.tableId(),
+            next.getSourceId(),
             next.windowMillis(),
             nextPartitionCount,
             Optional.of(next),
@@ -135,7 +144,7 @@ final class OutputState {
               && types.isEmpty()
               && keys.equals(PartitionKeys.listDefaultKeys(next));
       return new Version(
-          next.tableId(),
+          next.getSourceId(),
           next.windowMillis(),
           nextPartitionCount,
           Optional.of(next),
@@ -145,6 +154,10 @@ final class OutputState {
 
     boolean isByEventTime() {
       return view.isPresent() && view.get().window().isByEventTime();
+    }
+
+    boolean isDerived() {
+      return view.isPresent() && view.get().isDerived();
     }
 
     boolean hasRunningState() {
@@ -250,6 +263,8 @@ final class OutputState {
     tableLog = version.view.filter(RowView::isRowView).isPresent() ? new TableLog(this) : null;
     collectedLog =
         version.view.filter(Collector::isCollector).isPresent() ? new CollectedLog(this) : null;
+    isByArrivalTime = version.view.filter(ViewDefinition::isByEventTime).isEmpty();
+    derivedInput = version.isDerived() ? new DerivedInput(this) : null;
     eventSteps = version.isByEventTime() ? new EventSteps(this, firstWindowStart != 0) : null;
   }
 
@@ -276,14 +291,44 @@ final class OutputState {
 
   /** Returns whether its windows divide the arrival time, and so its tables' slices. */
   boolean isByArrivalTime() {
-    return eventSteps == null;
+    return isByArrivalTime;
+  }
+
+  Optional<DerivedInput> findDerivedInput() {
+    return Optional.ofNullable(derivedInput);
+  }
+
+  Optional<InnerRole> findInnerRole() {
+    return Optional.ofNullable(innerRole);
+  }
+
+  void setInnerRole(InnerRole role) {
+    innerRole = role;
+  }
+
+  /** Returns the end of its last window, which only a replaced inner view has. */
+  long getEndMillis() {
+    return innerRole == null ? Long.MAX_VALUE : innerRole.endMillis();
+  }
+
+  /** Returns the inner windows of the window at {@code startMillis}, if that is inherited. */
+  Optional<WindowSummary> findInheritedSummary(long startMillis) {
+    return derivedInput == null ? Optional.empty() : derivedInput.findInheritedSummary(startMillis);
+  }
+
+  LostHistory getLostHistory() {
+    return lostHistory;
   }
 
   /**
    * Returns the time by which its closed windows end, at the sequencer's time {@code nowMillis}.
    */
   long getClockMillis(long nowMillis) {
-    return eventSteps == null ? nowMillis : eventSteps.getSealedMillis();
+    if (eventSteps != null) {
+      return eventSteps.getSealedMillis();
+    }
+    return Math.min(
+        getEndMillis(), derivedInput == null ? nowMillis : derivedInput.getClockMillis(nowMillis));
   }
 
   Optional<StateLog> findStateLog() {
@@ -354,6 +399,12 @@ final class OutputState {
         .getValue();
   }
 
+  /** Returns the version whose running state one that starts at {@code switchMillis} could keep. */
+  Version getVersionBefore(long switchMillis) {
+    // The log of the first unpublished step has only what that step's present version needs.
+    return getVersion(switchMillis > nextWindowStart ? switchMillis - 1 : switchMillis);
+  }
+
   Stream<Long> streamSwitchTimes() {
     return versions.keySet().stream();
   }
@@ -404,8 +455,9 @@ final class OutputState {
 
   /** Returns whether an unpublished window takes the input of a table at {@code timeMillis}. */
   boolean takesInput(int tableId, long timeMillis) {
-    return isByArrivalTime()
+    return eventSteps == null
         && nextWindowStart <= timeMillis
+        && timeMillis < getEndMillis()
         && getVersion(timeMillis).tableId == tableId;
   }
 
@@ -416,6 +468,9 @@ final class OutputState {
   void switchVersion(long earliestMillis, long startMillis, Version version) {
     versions.tailMap(earliestMillis, false).clear();
     versions.put(startMillis, version);
+    if (derivedInput == null && version.isDerived()) {
+      derivedInput = new DerivedInput(this);
+    }
   }
 
   /** Gives the one window at {@code startMillis} another version of the same length. */
@@ -472,6 +527,12 @@ final class OutputState {
     }
     long limitMillis =
         Math.min(getVersionEnd(nextWindowStart), lostHistory.findNextStart(nextWindowStart));
+    limitMillis =
+        Math.min(
+            limitMillis,
+            findInheritedSummary(nextWindowStart)
+                .map(WindowSummary::getEndMillis)
+                .orElse(limitMillis));
     return (Math.min(endMillis, limitMillis) - nextWindowStart) / windowMillis;
   }
 
@@ -520,32 +581,41 @@ final class OutputState {
   PendingWindow getOrCreateWindow(long timeMillis, KeyGroups keyGroups) {
     return pendingWindows.computeIfAbsent(
         getWindowStart(timeMillis),
-        start ->
-            switch (id) {
-              case OutputId.Rows _ when stateLog != null && getVersion(start).hasRunningState() ->
-                  new StepWindow(
-                      id,
-                      name,
-                      getVersion(start),
-                      start,
-                      getWindowEnd(start),
-                      stateLog,
-                      stateLog.getHolders().getPlacement());
-              // Any segments of a keyed table can be compacted together, so its key groups never
-              // change.
-              case OutputId.Rows _ ->
-                  new ViewWindow(
-                      id,
-                      name,
-                      getVersion(start),
-                      start,
-                      getWindowEnd(start),
-                      tableLog == null
-                          ? keyGroups
-                          : KeyGroups.onePerPartition(keyGroups.partitionCount()));
-              case OutputId.DeadLetters(int tableId) ->
-                  new DeadLetterWindow(tableId, name, start, keyGroups);
-            });
+        start -> {
+          PendingWindow window = createWindow(start, keyGroups);
+          if (window instanceof ViewWindow viewWindow) {
+            viewWindow.setInner(innerRole != null);
+            findInheritedSummary(start)
+                .ifPresent(inner -> viewWindow.setWindowStartMillis(inner.getWindowStart()));
+          }
+          return window;
+        });
+  }
+
+  private PendingWindow createWindow(long start, KeyGroups keyGroups) {
+    return switch (id) {
+      case OutputId.Rows _ when stateLog != null && getVersion(start).hasRunningState() ->
+          new StepWindow(
+              id,
+              name,
+              getVersion(start),
+              start,
+              getWindowEnd(start),
+              stateLog,
+              stateLog.getHolders().getPlacement());
+      // Any segments of a keyed table can be compacted together, so its key groups never
+      // change.
+      case OutputId.Rows _ ->
+          new ViewWindow(
+              id,
+              name,
+              getVersion(start),
+              start,
+              getWindowEnd(start),
+              tableLog == null ? keyGroups : KeyGroups.onePerPartition(keyGroups.partitionCount()));
+      case OutputId.DeadLetters(int tableId) ->
+          new DeadLetterWindow(tableId, name, start, keyGroups);
+    };
   }
 
   /** Makes the windows from the one at {@code timeMillis} unpublished again. */
@@ -606,6 +676,11 @@ final class OutputState {
     output.findTableLog().ifPresent(log -> log.restore(reader));
     output.findCollectedLog().ifPresent(log -> log.restore(reader));
     output.findEventSteps().ifPresent(steps -> steps.restore(reader));
+    if (reader.getVersion() > 8) {
+      output.innerRole = reader.readOptional(InnerRole::readFrom).orElse(null);
+      output.derivedInput = reader.readBoolean() ? new DerivedInput(output) : null;
+      output.findDerivedInput().ifPresent(input -> input.restore(reader));
+    }
     for (int count = reader.getVersion() == 3 ? 0 : reader.readCount(); count > 0; count--) {
       long startMillis = reader.readVarLong();
       int keyGroupCount =
@@ -629,6 +704,9 @@ final class OutputState {
     findTableLog().ifPresent(log -> log.writeTo(writer));
     findCollectedLog().ifPresent(log -> log.writeTo(writer));
     findEventSteps().ifPresent(steps -> steps.writeTo(writer));
+    writer
+        .writeOptional(findInnerRole(), InnerRole::writeTo)
+        .writeOptional(findDerivedInput(), DerivedInput::writeTo);
     writer.writeList(
         pendingWindows.values(),
         (window, output) ->

@@ -22,7 +22,7 @@ public final class Pane extends PendingInterval {
         StageGraph.forPane(window.view()));
     this.window = window;
     this.placement = placement;
-    if (window.view().window().isByEventTime()) {
+    if (window.view().window().isByEventTime() || window.view().isDerived()) {
       setCloseMillis(Long.MAX_VALUE);
     }
   }

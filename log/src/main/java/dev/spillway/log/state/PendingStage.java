@@ -121,6 +121,11 @@ public final class PendingStage {
     return getConsumer().hasPendingGroup();
   }
 
+  /** Returns whether its results are the rows of an inner view, which another view reads. */
+  public boolean hasInnerRows() {
+    return interval instanceof ViewWindow window && window.isInner() && !isByOrigin();
+  }
+
   private boolean hasPendingGroup() {
     if (getDefinition() instanceof Stage.Forwarding) {
       return getConsumer().hasPendingGroup();

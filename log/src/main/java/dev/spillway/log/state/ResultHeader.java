@@ -2,7 +2,9 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.batch.BatchExtent;
 import dev.spillway.engine.eventtime.StepSummary;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -16,6 +18,7 @@ import java.util.Optional;
  * @param generation see {@link PendingInterval#getGeneration}
  * @param partition that of the rows, if {@link PendingWindow#getPartitioning} splits them
  * @param steps present for a chunk of a collector
+ * @param batches those of the chunk, if it has rows of an inner view
  */
 public record ResultHeader(
     IntervalId intervalId,
@@ -28,9 +31,11 @@ public record ResultHeader(
     long deadLetterDigest,
     int generation,
     int partition,
-    Optional<StepSummary> steps) {
+    Optional<StepSummary> steps,
+    List<BatchExtent> batches) {
   private static final int LAST_CHUNK_FLAG = 1;
   private static final int STEPS_FLAG = 2;
+  private static final int BATCHES_FLAG = 4;
 
   public ResultHeader(
       IntervalId intervalId,
@@ -54,7 +59,8 @@ public record ResultHeader(
         deadLetterDigest,
         generation,
         partition,
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   public ResultHeader(
@@ -105,15 +111,22 @@ public record ResultHeader(
         isVersion3 ? 0 : reader.readVarLong(),
         isVersion3 ? 0 : reader.readVarInt(),
         reader.getVersion() > 4 ? reader.readVarInt() : 0,
-        (flags & STEPS_FLAG) == 0 ? Optional.empty() : Optional.of(StepSummary.readFrom(reader)));
+        (flags & STEPS_FLAG) == 0 ? Optional.empty() : Optional.of(StepSummary.readFrom(reader)),
+        (flags & BATCHES_FLAG) == 0 ? List.of() : reader.readList(BatchExtent::readFrom));
   }
 
   void writeTo(WireWriter writer) {
     intervalId.writeTo(writer);
     writer.writeVarInt(group).writeVarInt(chunkIndex);
-    writer.writeByte((isLastChunk ? LAST_CHUNK_FLAG : 0) | (steps.isPresent() ? STEPS_FLAG : 0));
+    writer.writeByte(
+        (isLastChunk ? LAST_CHUNK_FLAG : 0)
+            | (steps.isPresent() ? STEPS_FLAG : 0)
+            | (batches.isEmpty() ? 0 : BATCHES_FLAG));
     writer.writeVarInt(rowCount).writeVarLong(recordCount).writeVarLong(deadLetterCount);
     writer.writeVarLong(deadLetterDigest).writeVarInt(generation).writeVarInt(partition);
     steps.ifPresent(summary -> summary.writeTo(writer));
+    if (!batches.isEmpty()) {
+      writer.writeList(batches, BatchExtent::writeTo);
+    }
   }
 }

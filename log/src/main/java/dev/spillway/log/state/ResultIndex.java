@@ -160,40 +160,25 @@ public final class ResultIndex {
     ResultStream stream = getStream(streamId);
     List<PublishedWindows.Part> parts =
         assignOffsets(stream, output.getVersion(output.getNextWindowStart()), results);
-    long acknowledgedCount = 0;
-    long deadLetterCount = 0;
-    for (List<Command.CommitResult> result : results) {
-      // Each group of a view covers the whole window. Each group of dead letters covers a share.
-      ResultHeader header = result.getLast().header();
-      acknowledgedCount = header.recordCount() + (isView ? 0 : acknowledgedCount);
-      deadLetterCount =
-          isView
-              ? Math.max(deadLetterCount, header.deadLetterCount())
-              : deadLetterCount + header.deadLetterCount();
-    }
-
-    long startMillis = output.getNextWindowStart();
-    PendingWindow window = output.getPendingWindows().get(startMillis);
-    long skippedCount =
-        isView && window != null && window.isSkipped() ? window.getRecordCount() : 0;
+    WindowSummary summary = WindowSummary.create(output, runWindowCount, results);
     long lengthMillis = output.getWindowMillis() * runWindowCount;
     long windowCount = isLongGap(output, lengthMillis, runWindowCount) ? 1 : runWindowCount;
     PublishedWindows entry =
         new PublishedWindows(
             output.getId().encode(),
             output.getName(),
-            startMillis,
+            summary.startMillis(),
             lengthMillis / windowCount,
             windowCount,
-            acknowledgedCount + skippedCount,
-            deadLetterCount,
+            summary.recordCount(),
+            summary.deadLetterCount(),
             parts,
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
             nowMillis,
-            skippedCount,
-            output.findWindowStarts(startMillis));
+            summary.skippedCount(),
+            summary.windowStarts());
     add(entry);
-    deadLetterRecordCount += isView ? 0 : deadLetterCount;
+    deadLetterRecordCount += isView ? 0 : summary.deadLetterCount();
     listener.onPublished(streamId, entry);
     if (isView) {
       listener.onPublished(WINDOW_RECEIPTS, entry);

@@ -29,6 +29,9 @@ public final class Slice {
   private long recordCount;
   private boolean isClosed;
 
+  /** It is later than the end for the rows of inner views. No snapshot holds it. */
+  private long closeMillis;
+
   Slice(
       TablePlan plan,
       long startMillis,
@@ -40,6 +43,7 @@ public final class Slice {
     this.plan = plan;
     this.startMillis = startMillis;
     this.endMillis = endMillis;
+    closeMillis = endMillis;
   }
 
   public int tableId() {
@@ -81,6 +85,16 @@ public final class Slice {
   /** Returns whether the sequencer's time has reached the end, so that the input is final. */
   public boolean isClosed() {
     return isClosed;
+  }
+
+  /** Returns the sequencer's time from which nodes know that it is closed. */
+  public long getCloseMillis() {
+    return closeMillis;
+  }
+
+  /** Returns whether it has the rows of one window of inner views; see {@link DerivedInput}. */
+  public boolean isDerived() {
+    return !plan.views().isEmpty() && plan.views().getFirst().isDerived();
   }
 
   /** Returns the units by ascending incarnation. */
@@ -147,6 +161,11 @@ public final class Slice {
 
   List<InputChunk> listChunks() {
     return units.values().stream().flatMap(unit -> unit.getChunks().stream()).toList();
+  }
+
+  void closeAt(long timeMillis) {
+    isClosed = true;
+    closeMillis = timeMillis;
   }
 
   void closeIfEnded(long timeMillis) {

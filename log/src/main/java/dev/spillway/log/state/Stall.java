@@ -23,14 +23,13 @@ public record Stall(List<Integer> viewIds, String reason, Optional<Command.Conde
    */
   public static Optional<Command> findSkipCommand(
       SequencerState state, ViewDefinition view, int partition, long offset) {
-    Predicate<Integer> isOfView = id -> id > 0 && Collector.getViewId(id) == view.id();
+    List<ViewDefinition> members = view.listMembers();
+    Predicate<Integer> isOfView =
+        id -> id > 0 && members.stream().anyMatch(member -> member.id() == Collector.getViewId(id));
     boolean isMarked =
-        state
-            .getPoisonedRecords()
-            .getReasons(view.tableId(), partition)
-            .getOrDefault(offset, Map.of())
-            .keySet()
-            .stream()
+        members.stream()
+            .map(member -> state.getPoisonedRecords().getReasons(member.getSourceId(), partition))
+            .flatMap(reasons -> reasons.getOrDefault(offset, Map.of()).keySet().stream())
             .anyMatch(isOfView);
     return state.getNodes().getReports().stream()
         .flatMap(report -> report.stalls().stream())

@@ -15,6 +15,8 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
   private final String name;
   private final List<Pane> panes = new ArrayList<>();
   private OutputState.Version version;
+  private long windowStartMillis;
+  private boolean isInner;
 
   ViewWindow(
       OutputId outputId,
@@ -31,7 +33,8 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
         StageGraph.forWindow(version.view().orElseThrow()));
     this.name = name;
     this.version = version;
-    if (view().window().isByEventTime()) {
+    windowStartMillis = startMillis;
+    if (view().window().isByEventTime() || view().isDerived()) {
       setCloseMillis(Long.MAX_VALUE);
     }
   }
@@ -43,7 +46,26 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
 
   @Override
   public int tableId() {
-    return version.tableId();
+    return view().tableId();
+  }
+
+  @Override
+  public long getWindowStartMillis() {
+    return windowStartMillis;
+  }
+
+  /** Gives an inherited window the {@code window_start} of its inner views. */
+  void setWindowStartMillis(long timeMillis) {
+    windowStartMillis = timeMillis;
+  }
+
+  /** Returns whether another view reads its rows, which are then not published. */
+  boolean isInner() {
+    return isInner;
+  }
+
+  void setInner(boolean isInner) {
+    this.isInner = isInner;
   }
 
   public ViewDefinition view() {

@@ -59,11 +59,16 @@ public final class WindowTable {
   private final NavigableMap<Integer, OutputState> keyedTables = new TreeMap<>();
 
   private final CollectorTable collectors = new CollectorTable(tables, views);
+  private final InnerViewTable innerViews = new InnerViewTable(tables, views, collectors);
   private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
   private Map<Integer, Integer> partitionCounts = Map.of();
   private List<StateLog> stateLogs = List.of();
+
+  /** The outputs of {@link #views}, each inner view before its reader. */
+  private List<OutputState> orderedViews = List.of();
+
   private List<EventSteps> eventSteps = List.of();
   private Catalog catalog = Catalog.EMPTY;
   private Catalog scanCatalog = Catalog.EMPTY;
@@ -313,6 +318,7 @@ public final class WindowTable {
         collectors.planScanCatalog(current, next),
         tables,
         collectors.getScanningOutputs(),
+        innerViews,
         settings,
         nowMillis,
         entryVersion);
@@ -320,7 +326,9 @@ public final class WindowTable {
 
   /** Returns why the views by event time cannot follow {@code next}. */
   Optional<String> findEventTimeRefusalReason(Catalog current, Catalog next) {
-    return collectors.findRefusalReason(current, next);
+    return innerViews
+        .findRefusalReason(current, next)
+        .or(() -> collectors.findRefusalReason(current, next));
   }
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
@@ -355,7 +363,9 @@ public final class WindowTable {
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
-        if (view.window().isByEventTime()) {
+        if (view.isDerived()) {
+          innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
+        } else if (view.window().isByEventTime()) {
           putOutput(collectors.createViewOutput(view, version, catalog));
         } else {
           startView(view, settings, nowMillis, entryVersion);
@@ -364,10 +374,13 @@ public final class WindowTable {
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
       }
-      if (view.window().isByEventTime()) {
-        collectors
-            .applyView(view, settings, entryVersion)
-            .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+      if (view.isByEventTime()) {
+        innerViews.switchByEventTime(view, settings, entryVersion);
+        for (ViewDefinition scan : view.listScans()) {
+          collectors
+              .applyView(scan, settings, entryVersion)
+              .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+        }
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
@@ -381,7 +394,7 @@ public final class WindowTable {
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
     for (OutputState output : List.copyOf(views.values())) {
       int viewId = output.getId().definitionId();
-      if (!viewIds.contains(viewId)) {
+      if (output.findInnerRole().isEmpty() && !viewIds.contains(viewId)) {
         if (entryVersion > 4) {
           droppedOffsets.addStream(output.getName(), results.findStream(viewId).orElseThrow());
         }
@@ -420,7 +433,9 @@ public final class WindowTable {
                   .noneMatch(
                       view ->
                           view.readsTable(tableId)
-                              && catalog.findView(view.getId().definitionId()).isPresent())) {
+                              && catalog
+                                  .findEnclosingView(view.getId().definitionId())
+                                  .isPresent())) {
             table.advanceColumnSwitch(table.getLastSliceEnd());
           }
         });
@@ -436,7 +451,9 @@ public final class WindowTable {
     for (OutputState output : views.values()) {
       for (PendingWindow window : output.getPendingWindows().values()) {
         OutputState.Version scheduled = output.getVersion(window.startMillis());
-        if (scheduled.tableId() != window.tableId() && window instanceof ViewWindow viewWindow) {
+        if (!scheduled.isDerived()
+            && scheduled.tableId() != window.tableId()
+            && window instanceof ViewWindow viewWindow) {
           long inputEndMillis =
               window
                   .streamIntervals()
@@ -516,8 +533,10 @@ public final class WindowTable {
             .toList();
     views.values().forEach(view -> view.openStateLog(keyGroups.get()));
     stateLogs = views.values().stream().flatMap(view -> view.findStateLog().stream()).toList();
+    orderedViews = innerViews.listInPublicationOrder();
     partitionCounts =
         views.keySet().stream()
+            .filter(id -> results.findStream(id).isPresent())
             .collect(
                 Collectors.toUnmodifiableMap(
                     id -> id, id -> results.findStream(id).orElseThrow().getPartitionCount()));
@@ -532,10 +551,6 @@ public final class WindowTable {
 
   private void dropView(OutputState output, StateListener listener) {
     int viewId = output.getId().definitionId();
-    output
-        .findEventSteps()
-        .ifPresent(steps -> List.copyOf(steps.getLogs()).forEach(this::removeCollector));
-    views.remove(viewId);
     tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(viewId, 0));
     results.dropStream(viewId);
     Collection<PendingWindow> windows = output.getPendingWindows().values();
@@ -548,7 +563,18 @@ public final class WindowTable {
                 .findEventSteps()
                 .map(EventSteps::getRecordCount)
                 .orElseGet(() -> windows.stream().mapToLong(PendingWindow::getRecordCount).sum())));
-    windows.stream().flatMap(PendingWindow::streamIntervals).forEach(this::discard);
+    innerViews.listFamily(output).forEach(this::removeView);
+  }
+
+  private void removeView(OutputState output) {
+    output
+        .findEventSteps()
+        .ifPresent(steps -> List.copyOf(steps.getLogs()).forEach(this::removeCollector));
+    views.remove(output.getId().definitionId());
+    output.getPendingWindows().values().stream()
+        .flatMap(PendingWindow::streamIntervals)
+        .forEach(this::discard);
+    output.findDerivedInput().ifPresent(input -> releaseChunks(input.listChunks()));
     output.findStateLog().ifPresent(log -> log.deleteBefore(Long.MAX_VALUE, chunks));
   }
 
@@ -729,7 +755,7 @@ public final class WindowTable {
       releaseChunks(interval.checkResults());
     }
     if (isCompletePane(interval)) {
-      moveDeadLetters(interval);
+      moveDeadLetters(interval, nowMillis);
       releaseSlices(interval);
       if (interval instanceof Pane pane && pane.getWindow() instanceof StepWindow step) {
         releaseChunks(step.commitPane(pane));
@@ -739,12 +765,18 @@ public final class WindowTable {
   }
 
   /** The dead letters of a view are published with those of its table in the same second. */
-  private void moveDeadLetters(PendingInterval interval) {
+  private void moveDeadLetters(PendingInterval interval, long nowMillis) {
     if (interval.getWindow() instanceof ViewWindow window) {
       List<Command.CommitResult> moved = interval.removeDeadLetters();
       if (!moved.isEmpty()) {
-        OutputState output = Objects.requireNonNull(deadLetters.get(window.tableId()));
-        ((DeadLetterWindow) output.getOrCreateWindow(interval.endMillis() - 1, keyGroups.get()))
+        // No second of a table waits for the rows of inner views, so these join the present one.
+        boolean isDerived = window.view().isDerived();
+        int tableId =
+            isDerived ? innerViews.getTableId(window.outputId().definitionId()) : window.tableId();
+        OutputState output = Objects.requireNonNull(deadLetters.get(tableId));
+        ((DeadLetterWindow)
+                output.getOrCreateWindow(
+                    isDerived ? nowMillis : interval.endMillis() - 1, keyGroups.get()))
             .addViewDeadLetters(moved);
       }
     }
@@ -808,8 +840,19 @@ public final class WindowTable {
       steps.seal(findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.
-    for (OutputState output : isVersion3 ? listOutputs() : views.values()) {
+    for (OutputState output : isVersion3 ? listOutputs() : orderedViews) {
+      output
+          .findDerivedInput()
+          .ifPresent(input -> input.readFinishedWindows(new InnerRowReader(nowMillis, listener)));
       publishWindows(output, nowMillis, listener);
+    }
+    List<OutputState> endedViews =
+        orderedViews.stream()
+            .filter(view -> view.getNextWindowStart() >= view.getEndMillis())
+            .toList();
+    if (!endedViews.isEmpty()) {
+      endedViews.forEach(this::removeView);
+      indexViews();
     }
     for (OutputState output : deadLetters.values()) {
       publishWindows(output, nowMillis, listener);
@@ -868,7 +911,7 @@ public final class WindowTable {
       if (first == null || first.getKey() > output.getNextWindowStart()) {
         long windowCount = output.countEqualWindows(first == null ? openStart : first.getKey());
         if (tableLog.isEmpty() && collectedLog.isEmpty()) {
-          results.publish(output, windowCount, List.of(), nowMillis, listener);
+          publishResults(output, windowCount, List.of(), nowMillis, listener);
         }
         output.advance(windowCount);
         collectedLog.ifPresent(log -> reportInput(log, EventTimes.NONE));
@@ -878,7 +921,7 @@ public final class WindowTable {
       if (!window.isPublishable()) {
         return;
       }
-      moveDeadLetters(window);
+      moveDeadLetters(window, nowMillis);
       EventTimes times = EventTimes.NONE;
       if (tableLog.isPresent()) {
         tableLog.get().addWindow(window);
@@ -888,7 +931,7 @@ public final class WindowTable {
                 .getSteps(output.getId().definitionId())
                 .addWindow(collectedLog.get(), window);
       } else {
-        results.publish(output, 1, window.listPublishedResults(), nowMillis, listener);
+        publishResults(output, 1, window.listPublishedResults(), nowMillis, listener);
       }
       output.advance(1);
       if (collectedLog.isPresent()) {
@@ -908,8 +951,72 @@ public final class WindowTable {
         .findEventSteps()
         .ifPresentOrElse(
             steps -> steps.advanceIntervals(keyGroups.get(), nowMillis).forEach(this::skipInterval),
-            () -> output.createStepsWithoutInput(nowMillis));
+            () -> output.createStepsWithoutInput(output.getClockMillis(nowMillis)));
+    output.findDerivedInput().ifPresent(input -> input.closeIntervals(nowMillis));
     return output.getNextWindowStart();
+  }
+
+  /** The results of an inner view go to its reader instead. */
+  private void publishResults(
+      OutputState output,
+      long windowCount,
+      List<List<Command.CommitResult>> groups,
+      long nowMillis,
+      StateListener listener) {
+    if (output.findInnerRole().isPresent()) {
+      innerViews.passToReader(output, windowCount, groups);
+    } else {
+      results.publish(output, windowCount, groups, nowMillis, listener);
+    }
+  }
+
+  /** Applies the finished windows of inner views to their reader, in one entry. */
+  private final class InnerRowReader implements DerivedInput.Effects {
+    private final long nowMillis;
+    private final StateListener listener;
+
+    InnerRowReader(long nowMillis, StateListener listener) {
+      this.nowMillis = nowMillis;
+      this.listener = listener;
+    }
+
+    /** Each unit is reported once, because it already has all its chunks. */
+    @Override
+    public void addSlice(ViewDefinition view, long endMillis, List<InputChunk> rows) {
+      Slice slice =
+          new Slice(
+              view.createInputPlan(),
+              endMillis - 1,
+              endMillis,
+              false,
+              featureLevels.getCommittedLevel());
+      rows.forEach(slice::add);
+      WindowTable.this.addSlice(slice);
+      openSlices.remove(slice);
+      slice.closeAt(nowMillis);
+      slice
+          .getUnits()
+          .forEach(unit -> listener.onInputCommitted(slice, unit, unit.getChunks().getFirst()));
+    }
+
+    @Override
+    public long skipInput(OutputState output, long timeMillis, long recordCount) {
+      PendingWindow window = output.getOrCreateWindow(timeMillis, keyGroups.get());
+      PendingInterval interval = window.getOrCreateInterval(timeMillis);
+      window.addReleasedRecords(recordCount);
+      skipInterval(interval);
+      return window instanceof StepWindow ? interval.endMillis() : window.endMillis();
+    }
+
+    @Override
+    public void releaseChunks(List<Command.CommitResult> unread) {
+      WindowTable.this.releaseChunks(unread);
+    }
+
+    @Override
+    public long restartInnerViews(ViewDefinition view) {
+      return innerViews.restartState(view, this::releaseChunks);
+    }
   }
 
   /** Tells the watermark what a collector has found in the input before its next window. */

@@ -42,8 +42,8 @@ public record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
     for (TableDefinition table : next.tables()) {
       checkPatterns(table, listViews(current, table), listViews(next, table));
     }
-    int poolCount = UdfPool.groupViews(next.views()).size();
-    if (poolCount > maxUdfPoolCount && poolCount > UdfPool.groupViews(current.views()).size()) {
+    int poolCount = UdfPool.groupViews(next.listScans()).size();
+    if (poolCount > maxUdfPoolCount && poolCount > UdfPool.groupViews(current.listScans()).size()) {
       throw new SqlException(
           ("the views would need %d executor pools on each node, one for each table and set of UDF"
                   + " jars, and limits.max-udf-pools is %d; replace a table's functions together,"
@@ -53,7 +53,7 @@ public record CatalogBudget(long heapBytes, long maxUdfPoolCount) {
   }
 
   private static List<ViewDefinition> listViews(Catalog catalog, TableDefinition table) {
-    return catalog.views().stream().filter(view -> view.tableId() == table.id()).toList();
+    return catalog.listScans().stream().filter(view -> view.tableId() == table.id()).toList();
   }
 
   private static void checkPatterns(

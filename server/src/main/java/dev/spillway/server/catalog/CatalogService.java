@@ -333,10 +333,14 @@ public final class CatalogService implements LogListener {
   }
 
   private static boolean isTableRedefined(ViewDefinition view, Catalog before, Catalog after) {
-    return !after
-        .findTable(view.tableId())
-        .orElseThrow()
-        .extendsColumnsOf(before.findTable(view.tableId()).orElseThrow());
+    return view.listScans().stream()
+        .map(ViewDefinition::tableId)
+        .anyMatch(
+            id ->
+                !after
+                    .findTable(id)
+                    .orElseThrow()
+                    .extendsColumnsOf(before.findTable(id).orElseThrow()));
   }
 
   private <T> CompletableFuture<T> runPlanner(Function<SqlPlanner, T> task) {

@@ -109,20 +109,31 @@ final class StatusReader {
   }
 
   private static ViewStatus readView(SequencerState state, ViewDefinition view, long nowMillis) {
-    Optional<StateLog> log = state.getWindows().findStateLog(view.id());
-    Optional<EventSteps> steps = state.getWindows().findEventSteps(view.getOutputId());
+    List<ViewDefinition> members = view.listMembers();
+    List<StateLog> logs =
+        members.stream()
+            .flatMap(member -> state.getWindows().findStateLog(member.id()).stream())
+            .toList();
+    List<EventSteps> steps = listEventSteps(state, view);
     return new ViewStatus(
         view.name(),
-        StageGraph.listStageNames(view),
+        members.stream().flatMap(member -> StageGraph.listStageNames(member).stream()).toList(),
         getDelayMillis(state, view, nowMillis),
         state
             .getResults()
             .findLatestWindow(view.id())
             .map(PublishedWindows::getRowCount)
             .orElse(0L),
-        log.map(StateLog::getByteCount).orElse(0L) + steps.map(EventSteps::getByteCount).orElse(0L),
-        log.filter(found -> found.getHolders().isLoading()).isPresent(),
-        steps.map(EventSteps::getLateCount));
+        logs.stream().mapToLong(StateLog::getByteCount).sum()
+            + steps.stream().mapToLong(EventSteps::getByteCount).sum(),
+        logs.stream().anyMatch(log -> log.getHolders().isLoading()),
+        steps.stream().map(EventSteps::getLateCount).reduce(Long::sum));
+  }
+
+  private static List<EventSteps> listEventSteps(SequencerState state, ViewDefinition view) {
+    return view.listScans().stream()
+        .flatMap(scan -> state.getWindows().findEventSteps(scan.getOutputId()).stream())
+        .toList();
   }
 
   private static List<WaitingView> readWaitingViews(SequencerState state, List<NodeStatus> nodes) {
@@ -131,7 +142,9 @@ final class StatusReader {
       for (Stall stall : node.report().stalls()) {
         stall.viewIds().stream()
             .filter(viewId -> state.getWaitingViews().contains(new OutputId.Rows(viewId)))
-            .flatMap(viewId -> state.getCatalog().findView(Collector.getViewId(viewId)).stream())
+            .flatMap(
+                viewId ->
+                    state.getCatalog().findEnclosingView(Collector.getViewId(viewId)).stream())
             .forEach(
                 view ->
                     waitingViews.add(new WaitingView(view.name(), node.member().nodeId(), stall)));
@@ -165,9 +178,11 @@ final class StatusReader {
   }
 
   private static long getDelayMillis(SequencerState state, ViewDefinition view, long nowMillis) {
-    Optional<EventSteps> steps = state.getWindows().findEventSteps(view.getOutputId());
-    if (steps.isPresent()) {
-      return steps.get().getDelayMillis(nowMillis);
+    if (view.isByEventTime()) {
+      return listEventSteps(state, view).stream()
+          .mapToLong(steps -> steps.getDelayMillis(nowMillis))
+          .max()
+          .orElse(0);
     }
     long latestDelay =
         state

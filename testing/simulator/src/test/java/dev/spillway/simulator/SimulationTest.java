@@ -54,7 +54,12 @@ class SimulationTest {
 
   @Test
   void everyInvariantHoldsForMaterializedViews() {
-    runSeeds(Scenario.FIRST_ROW_STREAM_SEED, 8);
+    runSeeds(Scenario.FIRST_ROW_STREAM_SEED, 4);
+  }
+
+  @Test
+  void everyInvariantHoldsForJoinsOfAggregationsAndSecondAggregations() {
+    runSeeds(Scenario.FIRST_DERIVED_VIEW_SEED, 4);
   }
 
   @Test

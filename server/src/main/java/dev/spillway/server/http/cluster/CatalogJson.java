@@ -101,7 +101,7 @@ final class CatalogJson {
             .put("window_ms", view.window().stepMillis())
             .put("window_kind", view.window().kind().name().toLowerCase(Locale.ROOT))
             .put("window_size_ms", view.window().sizeMillis())
-            .put("window_time", view.window().isByEventTime() ? "event" : "arrival")
+            .put("window_time", view.isByEventTime() ? "event" : "arrival")
             .put("sql", view.sql())
             .put(
                 "effective_time",
@@ -113,7 +113,7 @@ final class CatalogJson {
     for (NamedExpression output : view.outputs()) {
       Expression expression = output.expression();
       columns.addObject().put("name", output.name()).put("type", expression.type().toString());
-      if (expression instanceof Expression.GroupKeyReference) {
+      if (expression instanceof Expression.GroupKeyReference && !view.isRowStream()) {
         keyColumns.add(output.name());
       } else if (expression == Expression.Variable.ROW_NUMBER) {
         json.put("rank_column", output.name());

@@ -114,7 +114,7 @@ final class WindowWriter {
   }
 
   boolean isByEventTime() {
-    return view.window().isByEventTime();
+    return view.isByEventTime();
   }
 
   /** Reads the first page, or sorts, so that most failures come before any byte is sent. */

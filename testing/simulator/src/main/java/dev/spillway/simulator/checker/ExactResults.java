@@ -2,6 +2,7 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.simulator.cluster.DerivedViews;
 import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.StreamViews;
@@ -82,6 +83,8 @@ final class ExactResults implements Checker {
         long rowCount = rows.stream().filter(VIEW_DEAD_LETTER.asPredicate().negate()).count();
         checkEqual(window, "dead letter rows", rowCount, countMalformed(events));
         deadLetterCount += rowCount;
+      } else if (DerivedViews.contains(window.outputName())) {
+        checkDerivedWindow(window, rows, entry.getValue().size() == window.parts().size());
       } else {
         Predicate<Event> isCounted =
             event ->
@@ -118,6 +121,35 @@ final class ExactResults implements Checker {
           deadLetterCount,
           expectedCount);
     }
+  }
+
+  private void checkDerivedWindow(PublishedWindows window, List<String> rows, boolean hasAllParts) {
+    long startMillis = window.getWindowStart(window.startMillis());
+    long lengthMillis = window.startMillis() + window.windowMillis() - startMillis;
+    checkEqual(
+        window,
+        "a valid length",
+        DerivedViews.isValidLength(window.outputName(), lengthMillis),
+        true);
+    DerivedViews.Expectation expected =
+        DerivedViews.computeWindow(
+            window.outputName(),
+            startMillis,
+            window.getEndMillis(),
+            (table, fromMillis, toMillis) ->
+                listEvents(
+                    schema.getCatalog().findTable(table).orElseThrow().id(), fromMillis, toMillis));
+    checkEqual(window, "row count", window.getRowCount(), (long) expected.rows().size());
+    checkEqual(
+        window,
+        "rows",
+        rows,
+        hasAllParts || !isAfterInput(window)
+            ? expected.rows()
+            : expected.rows().stream().filter(rows::contains).toList());
+    checkEqual(
+        window, "acknowledged count", window.acknowledgedCount(), expected.acknowledgedCount());
+    checkEqual(window, "dead letter count", window.deadLetterCount(), expected.deadLetterCount());
   }
 
   /** A partition of a materialized view has the rows of some partitions of its table, in order. */

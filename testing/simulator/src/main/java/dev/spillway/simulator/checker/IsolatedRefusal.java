@@ -45,7 +45,7 @@ final class IsolatedRefusal implements Checker {
       boolean isValid =
           table.id() == batch.getTableId()
               ? isNamed || hasNodeCause(answer.message())
-              : !isNamed && listViewNames(table).noneMatch(words::contains);
+              : !isNamed && listViewNames(table, batch.getTableId()).noneMatch(words::contains);
       boolean hasOneKey =
           batch.getTableId() != Schema.TABLE_ID && !schema.isKeyed(batch.getTableId());
       if (!isValid || (hasOneKey && words.contains("keys"))) {
@@ -59,9 +59,11 @@ final class IsolatedRefusal implements Checker {
     }
   }
 
-  private Stream<String> listViewNames(TableDefinition table) {
+  /** Returns the views of {@code table} that do not join it with {@code otherTableId}. */
+  private Stream<String> listViewNames(TableDefinition table, int otherTableId) {
     return schema.getCatalog().views().stream()
         .filter(view -> view.tableId() == table.id())
+        .filter(view -> view.listScans().stream().noneMatch(scan -> scan.tableId() == otherTableId))
         .map(ViewDefinition::name);
   }
 

@@ -1,5 +1,8 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.InputChunk;
 import dev.spillway.log.state.PendingInterval;
@@ -29,7 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetainedInput implements Checker {
   private final Map<Integer, Long> publishedEndByView = new HashMap<>();
-  private final Schema schema;
+
+  /** The views and inner views that read a table by arrival time throughout a run. */
+  private final List<ViewDefinition> scans;
+
   private final Set<Map.Entry<Long, Arrival>> neededChunks = new HashSet<>();
   private final Map<Integer, Arrival> arrivalByBatch = new HashMap<>();
 
@@ -43,6 +49,8 @@ final class RetainedInput implements Checker {
 
   private List<Map.Entry<Long, Arrival>> garbageChunks = List.of();
 
+  private final List<Integer> innerViewIds;
+
   private record FileId(int nodeId, String path) {}
 
   private record Pane(int viewId, long second) {}
@@ -50,7 +58,17 @@ final class RetainedInput implements Checker {
   private record Arrival(int tableId, long millis) {}
 
   RetainedInput(Schema schema) {
-    this.schema = schema;
+    Catalog changed = schema.getCatalogVersions().get(1);
+    scans =
+        schema.listArrivalViews().stream()
+            .flatMap(view -> view.listScans().stream())
+            .filter(scan -> changed.findScan(scan.id()).isPresent())
+            .toList();
+    innerViewIds =
+        scans.stream()
+            .map(ViewDefinition::id)
+            .filter(id -> changed.findView(id).isEmpty())
+            .toList();
   }
 
   @Override
@@ -76,7 +94,7 @@ final class RetainedInput implements Checker {
 
   private boolean isNeeded(@Nullable Arrival arrival) {
     return arrival != null
-        && schema.listArrivalViews().stream()
+        && scans.stream()
             .anyMatch(
                 view ->
                     view.tableId() == arrival.tableId()
@@ -92,6 +110,17 @@ final class RetainedInput implements Checker {
 
   private NavigableMap<Long, Long> getSegments(int viewId) {
     return segmentsByView.computeIfAbsent(viewId, _ -> new TreeMap<>());
+  }
+
+  /** An inner view publishes nothing. The rows of its reader show whether it had all its input. */
+  private void recordInnerWindows(SequencerState state) {
+    for (int viewId : innerViewIds) {
+      long endMillis = state.getWindows().findNextWindowStart(new OutputId.Rows(viewId)).orElse(0L);
+      if (endMillis > publishedEndByView.getOrDefault(viewId, 0L)) {
+        publishedEndByView.put(viewId, endMillis);
+        neededChunks.removeIf(chunk -> !isNeeded(chunk.getValue()));
+      }
+    }
   }
 
   private void recordPanes(SequencerState state) {
@@ -118,6 +147,7 @@ final class RetainedInput implements Checker {
   @Override
   public void onEntryApplied(int nodeId, SequencerState state, boolean isServing) {
     recordPanes(state);
+    recordInnerWindows(state);
     // An entry's publications are reported after the entry, so its garbage is judged at the next.
     for (Map.Entry<Long, Arrival> chunk : garbageChunks) {
       if (neededChunks.contains(chunk)) {

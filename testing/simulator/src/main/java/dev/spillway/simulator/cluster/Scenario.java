@@ -57,6 +57,12 @@ public record Scenario(
   /** The seeds from this one on have views by event time, and events that are out of order. */
   public static final long FIRST_EVENT_TIME_SEED = 10_000_000_000_000L;
 
+  /**
+   * The seeds from this one on join aggregations, and aggregate them again, a quarter by event
+   * time.
+   */
+  public static final long FIRST_DERIVED_VIEW_SEED = 21_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -243,6 +249,9 @@ public record Scenario(
 
   /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
   private static Schema pickSchema(long seed) {
+    if (seed >= FIRST_DERIVED_VIEW_SEED) {
+      return seed % 4 == 3 ? Schema.DERIVED_EVENT_TIME : Schema.DERIVED_VIEWS;
+    }
     if (seed >= FIRST_ROW_STREAM_SEED) {
       return Schema.ROW_STREAMS;
     }

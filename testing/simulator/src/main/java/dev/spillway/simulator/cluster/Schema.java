@@ -279,6 +279,20 @@ public final class Schema {
               + EventTimeView.createScript(),
           EventTimeView.createChanges());
 
+  /** {@link #BASIC}, the table {@code orders} and the {@link DerivedViews}. */
+  public static final Schema DERIVED_VIEWS =
+      new Schema(SCRIPT + CREATE_SECOND_TABLE + DerivedViews.SCRIPT, DerivedViews.CHANGES);
+
+  /** As {@link #EVENT_TIME}, but two of its views aggregate twice. */
+  public static final Schema DERIVED_EVENT_TIME =
+      new Schema(
+          addEventTime(SCRIPT).replace("'format' = 'json'", EventTimeView.OPTION)
+              + CREATE_FUNCTION
+              + EventTimeView.createScript()
+              + DerivedViews.regroupByEventTime("SUM(part)"),
+          EventTimeView.createChanges()
+              + DerivedViews.regroupByEventTime("SUM(part) + 0 * MAX(n)"));
+
   /** The id of table {@code prices}. */
   public static final int KEYED_TABLE_ID =
       KEYED_TABLE.getCatalog().findTable("prices").orElseThrow().id();
@@ -325,7 +339,7 @@ public final class Schema {
 
   /** Returns the views of {@link #getCatalog} whose windows are those of the arrival time. */
   public List<ViewDefinition> listArrivalViews() {
-    return getCatalog().views().stream().filter(view -> !view.window().isByEventTime()).toList();
+    return getCatalog().views().stream().filter(view -> !view.isByEventTime()).toList();
   }
 
   private static String addEventTime(String script) {
