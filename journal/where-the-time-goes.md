@@ -189,3 +189,4 @@ The third table leaves a possible regression of the acknowledgements, and one ma
 2. On which threads, methods and connections does a node spend its 2.2 cores and 85 MB/s?
 3. What do the leader's health signals show when four or five nodes are starved? Steal time cannot be ordered, so real-time processes take those shares of the nodes' CPUs.
 4. What limits 64 nodes at 24 million events/s? One machine has neither the cores nor the memory for them.
+5. Do the changes that follow from these answers hold a step, the faults and `sellers` at the full rate, where workers start on hosts of their own?
