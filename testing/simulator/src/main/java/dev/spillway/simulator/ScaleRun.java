@@ -136,7 +136,7 @@ final class ScaleRun {
    *
    * @param cpuFactor the {@code chargeFactor} of each {@link CpuMeter}; with 0 nothing is measured
    */
-  static Report runOnNodes(int nodeCount, double cpuFactor) {
+  static Report runOnNodes(int nodeCount, double cpuFactor, long chunkIntervalMillis) {
     Simulation simulation =
         new Simulation(
             Scenario.withoutFaults(
@@ -156,7 +156,7 @@ final class ScaleRun {
                     8 << 20,
                     2 << 20,
                     /* warmUpRoundCount= */ 0),
-                WARM_UP_MILLIS + MEASURED_SECONDS * 1000));
+                WARM_UP_MILLIS + MEASURED_SECONDS * 1000).withChunkIntervalMillis(chunkIntervalMillis));
     World world = simulation.getWorld();
     world.history().removeEntryCheckers();
     simulation.addStartAction(

@@ -68,11 +68,12 @@ public final class SimulatorMain {
               description =
                   "Charges this multiple of their measured CPU time to the main and consensus"
                       + " loops; 0 makes the run deterministic")
-          double cpuFactor) {
+          double cpuFactor,
+ @Option(names = "--chunk-interval-ms", defaultValue = "10") long chunkIntervalMillis) {
     ScaleRun.Report report =
         workerCount > 0
             ? ScaleRun.run(nodeCount, workerCount)
-            : ScaleRun.runOnNodes(nodeCount, cpuFactor);
+            : ScaleRun.runOnNodes(nodeCount, cpuFactor, chunkIntervalMillis);
     System.out.print(report.formatTable());
   }
 

@@ -145,14 +145,18 @@ public record Scenario(
   }
 
   public Scenario withSpillBytes(long byteCount) {
-    return with(dataflow.withSpillBytes(byteCount), zoneCount);
+    return with(dataflow.withSpillBytes(byteCount), zoneCount, timing);
   }
 
   public Scenario withZoneCount(int count) {
-    return with(dataflow, count);
+    return with(dataflow, count, timing);
   }
 
-  private Scenario with(DataflowConfig nextDataflow, int nextZoneCount) {
+  public Scenario withChunkIntervalMillis(long millis) {
+    return with(dataflow, zoneCount, new LogConfig.Timing(millis, timing.entryIntervalMillis(), timing.electionTimeoutMillis(), timing.nodeTimeoutMillis()));
+  }
+
+  private Scenario with(DataflowConfig nextDataflow, int nextZoneCount, LogConfig.Timing nextTiming) {
     return new Scenario(
         seed,
         nodeCount,
@@ -168,7 +172,7 @@ public record Scenario(
         faults,
         faultIntervalMillis,
         loadMillis,
-        timing,
+        nextTiming,
         schema,
         nextZoneCount);
   }
