@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 public final class Membership {
   public static final Membership EMPTY = new Membership(0, List.of());
 
+  private static final int MAX_NODES_WITH_WORKING_LEADER = 32;
+
   private final int epoch;
   private final List<Member> members;
   private final List<Member> liveMembers;
@@ -111,6 +113,15 @@ public final class Membership {
   /** Returns whether {@code nodeCount} nodes are enough to take the work of all: two thirds. */
   public boolean canCarryLoad(long nodeCount) {
     return nodeCount >= getMinWorkingCount();
+  }
+
+  /**
+   * Returns whether the sequencer's leader gets no other work. Its duties grow with the nodes: with
+   * 64 it receives 7,000 messages a second, and beside a share of the input that made each leader
+   * slow within 2 s. See journal/scale-simulation.md.
+   */
+  public boolean hasDedicatedLeader() {
+    return getPermanentCount() > MAX_NODES_WITH_WORKING_LEADER;
   }
 
   /** Returns the fewest nodes that {@link #canCarryLoad}. */

@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.leader;
 
+import java.util.Comparator;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.health.NodeSession;
@@ -148,7 +149,7 @@ final class EntryFeed {
     Membership membership = replica.getState().getMembership();
     List<Integer> relayedIds = new ArrayList<>();
     if (membership.getWarmMembers().size() > MAX_DIRECT_COUNT) {
-      membership.getWarmMembers().stream()
+      membership.getResponsiveMembers().stream()
           .map(Member::nodeId)
           .filter(nodeId -> nodeId != config.nodeId())
           .forEach(relayedIds::add);
@@ -160,12 +161,17 @@ final class EntryFeed {
         send(session.getNodeId(), message);
       }
     }
+    List<Integer> voterIds = voters.getVoterNodeIds();
     // This number of groups gives the leader about as many messages to send as a relay.
     int groupCount = (int) Math.sqrt((double) relayedIds.size() / RELAYS_PER_GROUP);
     for (int index = 0; index < groupCount; index++) {
       List<Integer> group =
-          relayedIds.subList(
-              index * relayedIds.size() / groupCount, (index + 1) * relayedIds.size() / groupCount);
+          new ArrayList<>(relayedIds.subList(
+              index * relayedIds.size() / groupCount, (index + 1) * relayedIds.size() / groupCount));
+      // The relays are the first warm nodes, and no voters, which apply each entry twice.
+      group.sort(
+          Comparator.comparing((Integer nodeId) -> !membership.findByNodeId(nodeId).orElseThrow().isWarm())
+              .thenComparing(voterIds::contains));
       FeedEnvelope envelope =
           new FeedEnvelope(config.nodeId(), group.subList(RELAYS_PER_GROUP, group.size()), message);
       group

@@ -27,6 +27,9 @@ final class HandoverPolicy {
   /** Voters notice a failed voter at different times, which must not count as a partition. */
   private static final long MIN_PARTITION_MILLIS = 1_000;
 
+  /** A dedicated leader may be slow for this long, until it has lost its work and is compiled. */
+  private static final long DEDICATION_MILLIS = 5_000;
+
   private final int nodeId;
   private final RaftReplica replica;
   private final NodeSessions sessions;
@@ -34,6 +37,7 @@ final class HandoverPolicy {
   private final long timeoutMillis;
   private final long minPartitionMillis;
   private long remainingTenureMillis;
+  private long tenureMillis;
   private long partitionMillis;
 
   HandoverPolicy(LogConfig config, RaftReplica replica, NodeSessions sessions) {
@@ -49,7 +53,7 @@ final class HandoverPolicy {
   }
 
   /** Measures the last {@code elapsedMillis}, and returns the voter that should lead instead. */
-  Optional<VoterId> update(long elapsedMillis) {
+  Optional<VoterId> update(long elapsedMillis, boolean isLeaderSlow) {
     VoterProbes probes = replica.getProbes();
     List<VoterId> others =
         replica.listOtherVoters().stream()
@@ -72,12 +76,9 @@ final class HandoverPolicy {
 
     Membership membership = replica.getState().getMembership();
     boolean isSuccessorHealthy = successors.stream().anyMatch(id -> isWarm(membership, id));
-    // The leader's own duties can cost it the first step, and would cost its successor the same.
+    tenureMillis += elapsedMillis;
     boolean hasLostWork =
-        membership
-            .findByNodeId(nodeId)
-            .filter(own -> !own.isLive() || own.rampStep() < Member.ALL_PARTITIONS_STEP)
-            .isPresent();
+        isLeaderSlow && (!membership.hasDedicatedLeader() || tenureMillis >= DEDICATION_MILLIS);
     boolean isDue =
         isTerminating(nodeId)
             || (remainingTenureMillis <= 0

@@ -56,6 +56,7 @@ final class HealthMonitor {
     }
   }
 
+  private final int ownId;
   private final Clock clock;
   private final LogConfig.Timing timing;
   private final NodeSessions sessions;
@@ -71,8 +72,9 @@ final class HealthMonitor {
   /**
    * A node without all its work at the start of the term must prove its health to this leader too.
    */
-  HealthMonitor(Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
+  HealthMonitor(int ownId, Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
     SequencerState state = replica.getState();
+    this.ownId = ownId;
     this.clock = clock;
     this.replica = replica;
     this.timing = timing;
@@ -108,6 +110,8 @@ final class HealthMonitor {
         addChange(changes, member, Member.SILENT_STEP);
       } else if (!canWork(member)) {
         addChange(changes, member, isTerminating(member) ? 0 : Member.WARM_STEP);
+      } else if (member.nodeId() == ownId && membership.hasDedicatedLeader()) {
+        addChange(changes, member, 0);
       } else {
         candidates.add(member);
         requests.add(
@@ -133,6 +137,17 @@ final class HealthMonitor {
       addChange(changes, member, Math.min(steps[index], maxStep));
     }
     return changes;
+  }
+
+  /** Returns whether the leader is too slow to keep its partitions, whether or not it has any. */
+  boolean isLeaderSlow(Membership membership) {
+    Member own = membership.findByNodeId(ownId).orElse(null);
+    if (own == null || !own.isLive()) {
+      return own != null;
+    }
+    int step = membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : own.rampStep();
+    // The leader's own duties can cost it the first step, and would cost its successor the same.
+    return step < Member.ALL_PARTITIONS_STEP;
   }
 
   private static void addChange(List<SetRampStep> changes, Member member, int step) {
