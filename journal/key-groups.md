@@ -20,6 +20,20 @@ A new range is numbered into the middle of its partition, which moves a quarter 
 The first idea was 2^16 virtual groups for every cluster. A third of the hash range is no multiple of 2^-16, so some keys of stored clusters would have changed their partition.
 With 4,096 per partition, the partition is exactly the earlier function of the hash, and stored panes and results are valid as they are.
 
+## Running state
+
+A replica is loaded again whenever its range changes, and equal ranges all change with their number. So each added node reloaded a whole partition, and all state of a cluster that had grown from one node.
+Running state now halves the largest range instead, as linear hashing does. Up to two ranges per partition the two are the same. Ordinary views keep equal ranges, because they have nothing to load and the busiest owner sets their delay.
+The cost: a node can hold up to twice its share of running state.
+
+| Share of both copies that is loaded, with one partition | Add | Drain |
+|---|---|---|
+| Equal ranges (computed) | 100% | 100% |
+| Halving, 3 to 4 nodes and back (real processes) | 62% | 100% |
+| Halving without transitional loads, 8 to 9 nodes and back (real processes, 2.6 million groups) | 14% | 24% |
+
+The drain of 100% should have been 62%. The nodes also loaded the old ranges for their new slots, just before those ranges were replaced. They no longer do; that change was not measured by itself.
+
 ## Choosing owners
 
 | Option | Busiest of 8 nodes, against the mean | Contributions per owner and unit |

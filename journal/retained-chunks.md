@@ -36,4 +36,9 @@ The changes were measured only together.
 - While published results are unavailable, each status walks the histories to name their views.
 - A drop still copies its chunk ids into a queue.
 
-Our first way to fill the cluster failed: ten views with 256 key groups and five windows a second never caught up. The main loop checks every pending merge after each entry.
+Our first way to fill the cluster failed: ten views with 256 key groups and five windows a second never caught up. The main loop checked every pending merge after each entry. [That is fixed](scale-simulation.md#a-backlog-of-many-key-groups).
+
+## Bytes in flight during a repair
+
+We suspected that 8 MiB of copies delay new results, which share their channel and their syncs. With 2 MiB, restoring 5.3 GB took 12.9 and 13.0 s instead of 9.0 and 9.9, and the worst window was 54 and 40 ms instead of 47 and 51.
+So the limit stays. That was on loopback; a slow link may give another answer.
