@@ -31,7 +31,15 @@ Forming a cluster of 256 seeds did not fit 9 GB, because each node keeps every o
 - A node's main loop used 40% of a core, a fifth of that to apply entries. Pre-encoded producers keep to one partition, so a node had few client connections.
 - The rows after a window's first took 118 ms. One machine received all 400,000.
 
-The changes that followed have not been measured on 64 real nodes.
+A second run had 16 generators, a leader without other work, and the new shares of partitions and replicas, on other machines. So no change's own gain is known.
+
+| | p50 | p99 | Worst window | Leader changes in the burst | Changes of steps | Events retried |
+|---|---|---|---|---|---|---|
+| First | 557 | 13,550 | 718 | 5 | 341 | 211 million |
+| Second | 258 | 517 | 398 | 0 | 54 | 5 million |
+
+Its slowest 1% waited 650 ms for the acknowledgement. 72% of those went to nodes 17 and 33, which had no notable steal time and share a generator. Two generators had about 50%, so we suspect them again.
+The mean window took 33 ms in the exchange, 60 for the result's commit, and 58 from its first row to its last. The first two are the maximum over 64 nodes: the median node had committed after 68 ms, and the last after 130.
 
 ## A backlog of many key groups
 

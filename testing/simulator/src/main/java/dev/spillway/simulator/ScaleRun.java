@@ -140,23 +140,24 @@ final class ScaleRun {
     Simulation simulation =
         new Simulation(
             Scenario.withoutFaults(
-                /* seed= */ 0,
-                Schema.COUNTS,
-                NetworkConditions.RELIABLE,
-                nodeCount,
-                /* producerCount= */ 0,
-                BATCH_INTERVAL_MILLIS,
-                new Scenario.Workers(RESIDENT_NANOS_PER_RECORD, 0, 0, DelayDistribution.NONE),
-                new DataflowConfig(
-                    30_000,
-                    1 << 30,
-                    1_000_000,
-                    1 << 30,
-                    1 << 30,
-                    8 << 20,
-                    2 << 20,
-                    /* warmUpRoundCount= */ 0),
-                WARM_UP_MILLIS + MEASURED_SECONDS * 1000).withChunkIntervalMillis(chunkIntervalMillis));
+                    /* seed= */ 0,
+                    Schema.COUNTS,
+                    NetworkConditions.RELIABLE,
+                    nodeCount,
+                    /* producerCount= */ 0,
+                    BATCH_INTERVAL_MILLIS,
+                    new Scenario.Workers(RESIDENT_NANOS_PER_RECORD, 0, 0, DelayDistribution.NONE),
+                    new DataflowConfig(
+                        30_000,
+                        1 << 30,
+                        1_000_000,
+                        1 << 30,
+                        1 << 30,
+                        8 << 20,
+                        2 << 20,
+                        /* warmUpRoundCount= */ 0),
+                    WARM_UP_MILLIS + MEASURED_SECONDS * 1000)
+                .withChunkIntervalMillis(chunkIntervalMillis));
     World world = simulation.getWorld();
     world.history().removeEntryCheckers();
     simulation.addStartAction(

@@ -69,7 +69,7 @@ public final class SimulatorMain {
                   "Charges this multiple of their measured CPU time to the main and consensus"
                       + " loops; 0 makes the run deterministic")
           double cpuFactor,
- @Option(names = "--chunk-interval-ms", defaultValue = "10") long chunkIntervalMillis) {
+      @Option(names = "--chunk-interval-ms", defaultValue = "10") long chunkIntervalMillis) {
     ScaleRun.Report report =
         workerCount > 0
             ? ScaleRun.run(nodeCount, workerCount)

@@ -1,6 +1,5 @@
 package dev.spillway.log.consensus.leader;
 
-import java.util.Comparator;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.health.NodeSession;
@@ -14,6 +13,7 @@ import dev.spillway.log.state.Membership;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -166,11 +166,14 @@ final class EntryFeed {
     int groupCount = (int) Math.sqrt((double) relayedIds.size() / RELAYS_PER_GROUP);
     for (int index = 0; index < groupCount; index++) {
       List<Integer> group =
-          new ArrayList<>(relayedIds.subList(
-              index * relayedIds.size() / groupCount, (index + 1) * relayedIds.size() / groupCount));
+          new ArrayList<>(
+              relayedIds.subList(
+                  index * relayedIds.size() / groupCount,
+                  (index + 1) * relayedIds.size() / groupCount));
       // The relays are the first warm nodes, and no voters, which apply each entry twice.
       group.sort(
-          Comparator.comparing((Integer nodeId) -> !membership.findByNodeId(nodeId).orElseThrow().isWarm())
+          Comparator.comparing(
+                  (Integer nodeId) -> !membership.findByNodeId(nodeId).orElseThrow().isWarm())
               .thenComparing(voterIds::contains));
       FeedEnvelope envelope =
           new FeedEnvelope(config.nodeId(), group.subList(RELAYS_PER_GROUP, group.size()), message);

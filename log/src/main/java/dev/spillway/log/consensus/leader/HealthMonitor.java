@@ -72,7 +72,8 @@ final class HealthMonitor {
   /**
    * A node without all its work at the start of the term must prove its health to this leader too.
    */
-  HealthMonitor(int ownId, Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
+  HealthMonitor(
+      int ownId, Clock clock, LogConfig.Timing timing, NodeSessions sessions, RaftReplica replica) {
     SequencerState state = replica.getState();
     this.ownId = ownId;
     this.clock = clock;
@@ -145,7 +146,8 @@ final class HealthMonitor {
     if (own == null || !own.isLive()) {
       return own != null;
     }
-    int step = membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : own.rampStep();
+    int step =
+        membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : own.rampStep();
     // The leader's own duties can cost it the first step, and would cost its successor the same.
     return step < Member.ALL_PARTITIONS_STEP;
   }

@@ -80,7 +80,8 @@ public final class SequencerLeader {
     term = replica.getTerm();
     tickMillis = config.timing().getTickMillis();
     sessions = new NodeSessions();
-    health = new HealthMonitor(config.nodeId(), environment.clock(), config.timing(), sessions, replica);
+    health =
+        new HealthMonitor(config.nodeId(), environment.clock(), config.timing(), sessions, replica);
     handover = new HandoverPolicy(config, replica, sessions);
     voters = new VoterManager(config, environment, replica, sessions);
     appender = new EntryAppender(config, environment, replica, sessions);
@@ -228,7 +229,9 @@ public final class SequencerLeader {
     // A disk that blocks this loop must count, but one pause of the whole host must not suffice.
     Optional<VoterId> successor =
         handover
-            .update(Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4), health.isLeaderSlow(replica.getState().getMembership()))
+            .update(
+                Math.min(elapsedMillis, config.timing().nodeTimeoutMillis() / 4),
+                health.isLeaderSlow(replica.getState().getMembership()))
             .filter(_ -> !voters.isChanging());
     updateRampSteps(nowMillis, runningMillis);
     superviseMembers();

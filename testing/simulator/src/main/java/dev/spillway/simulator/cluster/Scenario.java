@@ -153,10 +153,18 @@ public record Scenario(
   }
 
   public Scenario withChunkIntervalMillis(long millis) {
-    return with(dataflow, zoneCount, new LogConfig.Timing(millis, timing.entryIntervalMillis(), timing.electionTimeoutMillis(), timing.nodeTimeoutMillis()));
+    return with(
+        dataflow,
+        zoneCount,
+        new LogConfig.Timing(
+            millis,
+            timing.entryIntervalMillis(),
+            timing.electionTimeoutMillis(),
+            timing.nodeTimeoutMillis()));
   }
 
-  private Scenario with(DataflowConfig nextDataflow, int nextZoneCount, LogConfig.Timing nextTiming) {
+  private Scenario with(
+      DataflowConfig nextDataflow, int nextZoneCount, LogConfig.Timing nextTiming) {
     return new Scenario(
         seed,
         nodeCount,
