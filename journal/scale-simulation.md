@@ -37,8 +37,9 @@ A second run had 16 generators, a leader without other work, and the new shares 
 |---|---|---|---|---|---|---|
 | First | 557 | 13,550 | 718 | 5 | 341 | 211 million |
 | Second | 258 | 517 | 398 | 0 | 54 | 5 million |
+| The second again, without a profiler | 214 | 296 | 197 | 0 | 34 | 6 million |
 
-Its slowest 1% waited 650 ms for the acknowledgement. 72% of those went to nodes 17 and 33, which had no notable steal time and share a generator. Two generators had about 50%, so we suspect them again.
+In the second run, the slowest 1% waited 650 ms for the acknowledgement. 72% of those went to nodes 17 and 33, which had no notable steal time and share a generator. Two generators had about 50%, so we suspect them again.
 The mean window took 33 ms in the exchange, 60 for the result's commit, and 58 from its first row to its last. The first two are the maximum over 64 nodes: the median node had committed after 68 ms, and the last after 130.
 
 ## A backlog of many key groups
