@@ -1,5 +1,15 @@
 package dev.spillway.systemtest;
 
+import dev.spillway.engine.mirror.PackedRow;
+import dev.spillway.engine.mirror.MirrorResponse;
+import dev.spillway.engine.mirror.MirrorPosition;
+import dev.spillway.engine.mirror.ChangeBlock;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.SynchronousQueue;
+import dev.spillway.engine.vector.ValueVector;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.worker.table.MirrorKeeper;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -53,6 +63,8 @@ public final class WorkerStartUpBenchmark {
   private static final int EARLY_TASK_COUNT = 25;
   private static final int BATCH_RECORD_COUNT = 40;
   private static final int TASK_BATCH_COUNT = 12;
+  private static final int JOINED_ROW_COUNT = 2_000_000;
+  private static final long ARRIVAL_MILLIS = 10_000;
 
   private final List<List<BatchRange>> tasks = generateTasks();
   private final BlockingQueue<Timeline> timelines = new LinkedBlockingQueue<>();
@@ -84,6 +96,7 @@ public final class WorkerStartUpBenchmark {
         compilePlan(udfJar, jarHashes, List.of(arguments).subList(5, arguments.length));
     ClusterSecret secret = ClusterSecret.LOOPBACK_DEFAULT;
     WorkerCommand command = new WorkerCommand(List.of(udfJar), cacheDirectory, secret, null);
+    loadMirrors(command.getMirrorKeeper(), plan);
     WorkerStartUpBenchmark benchmark = new WorkerStartUpBenchmark(plan);
     TransportSettings settings = new TransportSettings(0, address, address, secret, null);
     try (NettyTransport transport =
@@ -103,6 +116,42 @@ public final class WorkerStartUpBenchmark {
         }
       }
     }
+  }
+
+  /** Gives each joined table a row for each of the integer keys up to {@link #JOINED_ROW_COUNT}. */
+  private static void loadMirrors(MirrorKeeper keeper, TablePlan plan) throws InterruptedException {
+    var position = new MirrorPosition(Long.MIN_VALUE, Long.MAX_VALUE, MirrorPosition.NO_CHUNK);
+    List<MirrorResponse.Update> updates =
+        plan.views().stream()
+            .flatMap(view -> Projection.collect(view).stream())
+            .map(joined -> new MirrorResponse.Update(joined.name(), false, List.of(generateRows(joined)), position))
+            .toList();
+    BlockingQueue<MirrorResponse> responses = new SynchronousQueue<>();
+    keeper.start(_ -> responses.take(), System.err::println);
+    responses.put(new MirrorResponse(1, 0, List.of(), updates));
+    // The keeper takes this one when it has applied the first, and ignores it.
+    responses.put(new MirrorResponse(0, 0, List.of(), List.of()));
+  }
+
+  private static ChangeBlock generateRows(Projection projection) {
+    ChangeBlock.Builder block = new ChangeBlock.Builder();
+    ByteArena arena = new ByteArena(0);
+    for (int key = 1; key <= JOINED_ROW_COUNT; key++) {
+      arena.setSize(0);
+      arena.append(Integer.toString(key).getBytes(StandardCharsets.UTF_8));
+      long keyText = arena.getSliceFrom(0);
+      ByteArena row = new ByteArena(0);
+      for (DataType.Field field : projection.rowType().fields()) {
+        ValueVector value = new ValueVector(field.type(), arena, 1);
+        value.setRaw(0, key % 24);
+        if (value.isText()) {
+          value.setString(0, "category " + key % 24);
+        }
+        PackedRow.appendField(row, value);
+      }
+      block.addChange(arena, keyText, row);
+    }
+    return block.build(0);
   }
 
   private Run measureRun(
@@ -261,7 +310,7 @@ public final class WorkerStartUpBenchmark {
         }
         ranges.add(
             new BatchRange(
-                writer.finish(), 0, offset, 0, BATCH_RECORD_COUNT, 0, BATCH_RECORD_COUNT, null));
+                writer.finish(), 0, offset, ARRIVAL_MILLIS, BATCH_RECORD_COUNT, 0, BATCH_RECORD_COUNT, null));
         offset += BATCH_RECORD_COUNT;
       }
       tasks.add(ranges);
