@@ -1,3 +1,4 @@
+import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.TaskExecutor;
@@ -237,17 +238,16 @@ final class JoinExperiment {
   private void joinGroups(ValueVector[] keys, ValueVector[] sums, int count, Map<Long, long[]> totalsByCategory) {
     MirrorVersion version = mirrors.openVersion(projection.name(), 0);
     ByteArena arena = keys[0].arena;
-    ValueVector rows = new ValueVector(projection.rowType(), arena, VECTOR_CAPACITY);
     ValueVector[] fields = createVectors(arena);
-    ByteArena key = new ByteArena(32);
+    KeyBatch batch = new KeyBatch(VECTOR_CAPACITY);
     for (int row = 0; row < count; row++) {
-      key.setSize(0);
-      RowText.appendKey(key, keys, row);
-      rows.setRaw(row, version.copyRow(key.getArray(), key.getSliceFrom(0), arena));
+      RowText.appendKey(batch.getText(), keys, row);
+      batch.finishKey();
     }
+    version.copyRows(batch, arena);
     for (int row = 0; row < count; row++) {
-      PackedRow.readField(rows.values[row], 0, fields[0], 0);
-      PackedRow.readField(rows.values[row], 1, fields[1], 0);
+      PackedRow.readField(batch.getRow(row), 0, fields[0], 0);
+      PackedRow.readField(batch.getRow(row), 1, fields[1], 0);
       long name = fields[0].values[0];
       long hash = Bytes.computeHash(arena.getArray(), ByteArena.getOffset(name), ByteArena.getLength(name), 0);
       long[] totals = totalsByCategory.computeIfAbsent(hash, _ -> new long[] {0, 0, name});

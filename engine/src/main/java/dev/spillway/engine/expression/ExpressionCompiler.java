@@ -218,6 +218,9 @@ public final class ExpressionCompiler {
     ScalarFunction function = call.function();
     Evaluator[] arguments =
         compileArguments(call, function == ScalarFunction.IN ? 1 : call.arguments().size(), demand);
+    if (joinedRows == null && function == ScalarFunction.LOOKUP) {
+      return joinedTables.compileLookup(call, arguments, result);
+    }
     return switch (function) {
       case AND, OR, CASE, COALESCE -> new ConditionalEvaluator(function, demand, arguments, result);
       default ->
@@ -233,9 +236,6 @@ public final class ExpressionCompiler {
 
   private RowFunction bindMeteredFunction(
       Expression.Call call, ValueVector[] arguments, ValueVector result) {
-    if (joinedRows == null && Lookup.isLookup(call)) {
-      return joinedTables.bindLookup(call, arguments, result);
-    }
     if (joinedRows == null && Lookup.isColumn(call)) {
       return JoinedTables.bindField(arguments, result);
     }

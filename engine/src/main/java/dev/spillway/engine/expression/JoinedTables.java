@@ -1,5 +1,7 @@
 package dev.spillway.engine.expression;
 
+import dev.spillway.engine.vector.Selection;
+import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.mirror.MirrorVersion;
@@ -8,7 +10,6 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,30 +25,51 @@ public final class JoinedTables {
   private final List<MirrorLookup> lookups = new ArrayList<>();
   private long maxRowBytes;
 
-  private static final class MirrorLookup implements RowFunction {
+  private static final class MirrorLookup implements Evaluator, RowFunction {
     private final String mirrorName;
-    private final ValueVector[] keys;
+    private final ValueVector[] keyVectors;
     private final ValueVector result;
-    private final ByteArena key = new ByteArena(64);
+
+    /** Passes on the rows whose key is neither NULL nor failed, and decides the others. */
+    private final Evaluator keyCollector;
+
+    private final KeyBatch keys;
+    private final int[] rowByKeyIndex;
     private @Nullable MirrorVersion version;
 
-    MirrorLookup(String mirrorName, ValueVector[] keys, ValueVector result) {
+    MirrorLookup(String mirrorName, Evaluator[] keyEvaluators, ValueVector result) {
       this.mirrorName = mirrorName;
-      this.keys = keys;
       this.result = result;
+      keyVectors = CallEvaluator.getResults(keyEvaluators);
+      keyCollector = new CallEvaluator(keyEvaluators, result, this, true);
+      keys = new KeyBatch(result.values.length);
+      rowByKeyIndex = new int[result.values.length];
+    }
+
+    @Override
+    public ValueVector getResult() {
+      return result;
     }
 
     @Override
     public void apply(int row) {
-      key.clearAndTrim();
-      RowText.appendKey(key, keys, row);
-      long packedRow =
-          version == null ? -1 : version.copyRow(key.getArray(), key.getSliceFrom(0), result.arena);
-      if (packedRow < 0) {
-        result.setNull(row);
-      } else {
-        result.setRaw(row, packedRow);
+      RowText.appendKey(keys.getText(), keyVectors, row);
+      rowByKeyIndex[keys.finishKey()] = row;
+    }
+
+    @Override
+    public ValueVector evaluate(Selection selection) {
+      keys.clear();
+      keyCollector.evaluate(selection);
+      if (version != null) {
+        version.copyRows(keys, result.arena);
       }
+      for (int index = 0; index < keys.getKeyCount(); index++) {
+        long packedRow = keys.getRow(index);
+        result.values[rowByKeyIndex[index]] = packedRow;
+        result.states[rowByKeyIndex[index]] = packedRow < 0 ? ValueVector.NULL : ValueVector.PRESENT;
+      }
+      return result;
     }
   }
 
@@ -59,9 +81,9 @@ public final class JoinedTables {
     }
   }
 
-  RowFunction bindLookup(Expression call, ValueVector[] arguments, ValueVector result) {
+  Evaluator compileLookup(Expression call, Evaluator[] arguments, ValueVector result) {
     int keyStart = arguments.length - Lookup.fromCall(call).keys().size();
-    ValueVector[] keys = Arrays.copyOfRange(arguments, keyStart, arguments.length);
+    Evaluator[] keys = Arrays.copyOfRange(arguments, keyStart, arguments.length);
     lookups.add(new MirrorLookup(Projection.fromCall(call).name(), keys, result));
     return lookups.getLast();
   }

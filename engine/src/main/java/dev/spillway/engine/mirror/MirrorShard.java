@@ -37,6 +37,8 @@ public final class MirrorShard {
   static final int ROW_LENGTH_OFFSET = 12;
   static final int ENTRY_HEADER_BYTES = 16;
 
+  private static final long TYPICAL_ENTRY_BYTES = 40;
+
   /** The row length of a deletion. */
   static final int DELETED = -1;
 
@@ -89,6 +91,23 @@ public final class MirrorShard {
 
   int getEntryStart() {
     return HEADER_BYTES + Long.BYTES * slotCount;
+  }
+
+  /** Returns the offset of the entry that the key probably has. It is only a hint. */
+  int loadFirstSlots(long hash) {
+    int hashBits = (int) (hash >>> 32);
+    int slot = getFirstSlot(hashBits);
+    long first = buffer.getLong(slot);
+    long second = buffer.getLong(slot + Long.BYTES);
+    // A branch would be mispredicted, and discard the accesses for the next keys.
+    long isSecond = (((second ^ hash) >>> 32) - 1) >> 63;
+    return (int) ((first & ~isSecond) | (second & isSecond));
+  }
+
+  /** Brings an entry into the CPU's cache. The result has no meaning. */
+  long loadEntry(int entry) {
+    int limit = buffer.capacity() - 1;
+    return buffer.get(Math.clamp(entry, 0, limit)) + buffer.get(Math.clamp(entry + TYPICAL_ENTRY_BYTES, 0, limit));
   }
 
   /** Returns the offset of the key's slot or, complemented, that of the empty slot for it. */

@@ -47,12 +47,30 @@ public final class MirrorVersion {
   }
 
   /**
-   * Appends the {@link PackedRow} of a key to {@code output}, and returns its slice, or -1 without
-   * a row. {@code key} is a slice of {@code bytes}, with the text that the table stores.
+   * Appends the {@link PackedRow} of each key of {@code batch} to {@code output}.
+   *
+   * <p>A key that is not in the CPU's cache costs two dependent memory accesses. The first two loops
+   * make those for many keys at the same time; see journal/keyed-tables.md.
    */
-  public long copyRow(byte[] bytes, long key, ByteArena output) {
-    long hash = MirrorShard.computeHash(bytes, key);
-    return shards[MirrorShard.getShardIndex(hash)].copyRow(bytes, key, hash, second, output);
+  public void copyRows(KeyBatch batch, ByteArena output) {
+    long[] hashes = batch.hashes;
+    long[] rows = batch.rows;
+    int count = batch.getKeyCount();
+    for (int index = 0; index < count; index++) {
+      rows[index] = getShard(hashes[index]).loadFirstSlots(hashes[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      rows[index] = getShard(hashes[index]).loadEntry((int) rows[index]);
+    }
+    byte[] bytes = batch.text.getArray();
+    for (int index = 0; index < count; index++) {
+      long hash = hashes[index];
+      rows[index] = getShard(hash).copyRow(bytes, batch.keys[index], hash, second, output);
+    }
+  }
+
+  private MirrorShard getShard(long hash) {
+    return shards[MirrorShard.getShardIndex(hash)];
   }
 
   /** Call it once. The version must not be read afterwards. */

@@ -1,5 +1,6 @@
 package dev.spillway.worker.table;
 
+import dev.spillway.engine.mirror.KeyBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -180,9 +181,12 @@ class MirrorFilesTest {
   }
 
   private static @Nullable String findRow(MirrorVersion version, String key) {
-    ByteArena keyText = encodeText(key);
+    KeyBatch keys = new KeyBatch(1);
+    keys.getText().append(key.getBytes(UTF_8));
+    int index = keys.finishKey();
     ByteArena output = new ByteArena(0);
-    long row = version.copyRow(keyText.getArray(), keyText.getSliceFrom(0), output);
+    version.copyRows(keys, output);
+    long row = keys.getRow(index);
     return row < 0 ? null : output.getString(row);
   }
 
