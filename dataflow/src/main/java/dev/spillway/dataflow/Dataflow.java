@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.dataflow.table.JoinStalls;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -59,6 +60,7 @@ public final class Dataflow {
   private final SpillArea spillArea;
   private final TableReader tables;
   private final MirrorFeed mirrors;
+  private final JoinStalls joinStalls;
 
   private @Nullable Pipeline pipeline;
 
@@ -103,6 +105,7 @@ public final class Dataflow {
     tables =
         new TableReader(log, environment.mainLoop(), config.maxStateBytes() / ROW_CACHE_DIVISOR);
     mirrors = new MirrorFeed(log, environment.mainLoop(), environment.compute().mirror());
+    joinStalls = new JoinStalls(tables, mirrors);
   }
 
   public MirrorFeed getMirrorFeed() {
@@ -219,7 +222,7 @@ public final class Dataflow {
     }
     spillArea.deleteUnneededFiles();
     spillArea.addUsage(usage);
-    admission.update(usage);
+    admission.update(usage, joinStalls.listStalls(log.getState(), environment.clock().getMonotonicMillis()));
   }
 
   private void speculate(long chunkId, List<BatchDescriptor> batches) {

@@ -1,5 +1,6 @@
 package dev.spillway.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,6 +87,25 @@ class LookupJoinTest {
         .containsExactlyInAnyOrder(
             "{'ratio':-0.25,'huge':1234567890123456789012345.50,'small':-1.50,'low':-9223372036854775808,'ok':false,'at_':'2027-01-02T03:04:05.006Z','w':0,'twice':-3.00,'tag_':'a\\u0009b','n':1}",
             "{'ratio':null,'huge':null,'small':null,'low':null,'ok':null,'at_':null,'w':null,'twice':null,'tag_':null,'n':3}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT times[1] AS time_ FROM counts r JOIN t FOR SYSTEM_TIME AS OF r.window_time ON k = id",
+        "SELECT times[k] AS time_ FROM $windows e LEFT JOIN t FOR SYSTEM_TIME AS OF e.arrival ON k = id AND k > 0 $group, times[k]",
+        "SELECT time_ FROM $windows e JOIN t FOR SYSTEM_TIME AS OF e.arrival ON k = id CROSS JOIN UNNEST(times) AS u (time_) $group, time_",
+        "SELECT times[index_] AS time_ FROM $windows e JOIN t FOR SYSTEM_TIME AS OF e.arrival ON k = id CROSS JOIN UNNEST(sizes) AS u (index_) $group, times[index_]",
+      })
+  void timeInAJoinedCollectionHasTheUnitOfItsTable(String query) {
+    String declaration =
+        "(id INT PRIMARY KEY NOT ENFORCED, times ARRAY<TIMESTAMP(3)>) WITH ('timestamp-unit' = 'milliseconds')";
+    Catalog catalog =
+        Fixtures.applyScript(CATALOG, "CREATE TABLE t " + declaration + "; CREATE VIEW v AS " + query);
+    LocalTable table = new LocalTable(declaration).write("{'id':1,'times':[1800000000]}");
+
+    assertThat(runView(catalog, Map.of("t", table), "{'k':1,'sizes':[1]}"))
+        .containsExactly("{'time_':'1970-01-21T20:00:00Z'}");
   }
 
   /** A full vector of such rows would take 1.5 GiB. */

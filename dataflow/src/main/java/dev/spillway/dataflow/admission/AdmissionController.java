@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.admission;
 
+import java.util.stream.Stream;
+import dev.spillway.log.state.Stall;
 import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
@@ -84,7 +86,7 @@ public final class AdmissionController implements Admission {
   }
 
   /** Takes a new sample of the load. {@code usage} is what the pipeline holds. */
-  public void update(MemoryUsage usage) {
+  public void update(MemoryUsage usage, List<Stall> joinStalls) {
     SequencerState state = log.getState();
     RouterStatus router = jobRunner.getStatus();
     memory = usage;
@@ -104,7 +106,7 @@ public final class AdmissionController implements Admission {
     List<Refusal> refusals = sampleRefusals();
     report =
         new NodeReport(router.workerCount(), router.isReshaped(), router.backlogMillis(), refusals)
-            .withStalls(router.stalls());
+            .withStalls(Stream.concat(router.stalls().stream(), joinStalls.stream()).toList());
     metrics.memoryBytes.set((double) usage.getTotalMemoryBytes());
     metrics.windowDelaySeconds.set(getOldestWindowDelayMillis() / 1e3);
     metrics.refusing.set(refusals.isEmpty() ? 0 : 1);

@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.combine;
 
+import dev.spillway.engine.plan.Projection;
+import java.util.function.Predicate;
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.engine.plan.ExpensiveCalls;
@@ -32,6 +34,7 @@ final class ScanPlanner {
 
   private final Clock clock;
   private final LocalMirrors mirrors;
+  private final Predicate<OutputId> isWaiting;
   private final Map<Integer, Long> separationEndByTableId = new HashMap<>();
 
   /** The slices with a record whose groups are too large for one scan of all views. */
@@ -45,7 +48,9 @@ final class ScanPlanner {
    */
   record Scan(TablePlan plan, Set<OutputId> outputIds, Set<OutputId> expensiveViewIds) {}
 
-  ScanPlanner(Clock clock, LocalMirrors mirrors) {
+  /** {@code isWaiting} selects the {@link dev.spillway.log.state.WaitingViews}. */
+  ScanPlanner(Clock clock, LocalMirrors mirrors, Predicate<OutputId> isWaiting) {
+    this.isWaiting = isWaiting;
     this.mirrors = mirrors;
     this.clock = clock;
   }
@@ -92,7 +97,7 @@ final class ScanPlanner {
       List<Expression> calls = listExpensiveCalls(view);
       boolean canShare = !isSeparated && !(hasSeveralPools && view.callsUdf());
       List<String> missingMirrors = mirrors.listMissingMirrors(view, slice.startMillis());
-      if (!missingMirrors.isEmpty()) {
+      if (!missingMirrors.isEmpty() || (isWaiting.test(view.getOutputId()) && hasJoin(view))) {
         // For a view that is complete or dropped, the version may never exist again.
         if (pendingIds.contains(view.getOutputId())) {
           viewsByScanKey
@@ -125,6 +130,10 @@ final class ScanPlanner {
           views.subList(start, Math.min(views.size(), start + maxViewCount));
       scans.add(createScan(slice, part, hasTableDeadLetters && start == 0));
     }
+  }
+
+  private static boolean hasJoin(ViewDefinition view) {
+    return !view.listLookups().isEmpty() || !Projection.collect(view).isEmpty();
   }
 
   private static boolean isJoint(Slice slice) {

@@ -146,7 +146,15 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
         .noneMatch(needed -> findDueTable(needed, getLocalPosition(needed.name())).isPresent());
   }
 
-  private MirrorPosition getLocalPosition(String name) {
+  /** Returns the mirrors of this host that lack the version which new input joins. */
+  List<Projection> listLateProjections() {
+    long versionMillis = Lookup.getRecordVersionMillis(log.getState().getTimeMillis());
+    return projections.stream()
+        .filter(needed -> !getLocalPosition(needed.name()).hasVersion(versionMillis))
+        .toList();
+  }
+
+  MirrorPosition getLocalPosition(String name) {
     return localPositions.getOrDefault(name, MirrorPosition.EMPTY);
   }
 

@@ -67,6 +67,7 @@ public final class TableReader implements LogListener {
     private final Runnable onEnd;
     private final SequencedMap<Long, ByteBuffer> contents = new LinkedHashMap<>();
     private final Set<Long> missingChunkIds = new LinkedHashSet<>();
+    private final long startMillis = log.getState().getTimeMillis();
     private @Nullable RowSearch search;
     private boolean isCancelled;
 
@@ -205,6 +206,14 @@ public final class TableReader implements LogListener {
     activeReads.add(read);
     read.startSearch();
     return read;
+  }
+
+  /** Returns the table of each unfinished read that has started before {@code timeMillis}. */
+  List<Integer> listTableIdsOfReads(long timeMillis) {
+    return activeReads.stream()
+        .takeWhile(read -> read.startMillis < timeMillis)
+        .map(read -> read.query.tableId)
+        .toList();
   }
 
   /** The merges that have started reads are discarded. A client's read gets its timeout. */

@@ -122,7 +122,7 @@ public final class UnnestAggregator implements RecordAggregator {
       };
     }
     return copyByRecordVector.computeIfAbsent(
-        bindRecordInput(reference), source -> new ValueVector(source.type, arena, capacity));
+        bindRecordInput(reference), source -> new ValueVector(source.type, arena, capacity, source.epochUnit));
   }
 
   private ValueVector bindRecordInput(Expression reference) {

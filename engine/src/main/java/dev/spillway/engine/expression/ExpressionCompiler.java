@@ -206,8 +206,8 @@ public final class ExpressionCompiler {
     if (recordScope != null && RecordScope.isShared(expression)) {
       return recordScope.compileShared(expression, demand);
     }
-    ValueVector result = createVector(expression.type());
     if (expression instanceof Expression.UdfCall call) {
+      ValueVector result = createVector(expression.type());
       Evaluator[] arguments = compileArguments(call, call.arguments().size(), demand);
       var udf =
           new UdfInvoker(
@@ -218,6 +218,7 @@ public final class ExpressionCompiler {
     ScalarFunction function = call.function();
     Evaluator[] arguments =
         compileArguments(call, function == ScalarFunction.IN ? 1 : call.arguments().size(), demand);
+    ValueVector result = new ValueVector(call.type(), arena, capacity, getEpochUnit(call, arguments));
     if (joinedRows == null && function == ScalarFunction.LOOKUP) {
       return joinedTables.compileLookup(call, arguments, result);
     }
@@ -232,6 +233,19 @@ public final class ExpressionCompiler {
                   && function != ScalarFunction.CONCAT_WS
                   && function != ScalarFunction.ARRAY_CONTAINS);
     };
+  }
+
+  /** A time in a collection is read in the unit of the table that the collection comes from. */
+  private EpochUnit getEpochUnit(Expression.Call call, Evaluator[] arguments) {
+    if (Lookup.isLookup(call)) {
+      return Lookup.fromCall(call).epochUnit();
+    }
+    for (Evaluator argument : arguments) {
+      if (argument.getResult().type.kind().isJsonText()) {
+        return argument.getResult().epochUnit;
+      }
+    }
+    return epochUnit;
   }
 
   private RowFunction bindMeteredFunction(

@@ -95,7 +95,7 @@ final class JsonFunctions {
     ValueVector array = arguments[0];
     ValueVector value = arguments[1];
     ValueVector element =
-        new ValueVector(array.type.getElementType(), result.arena, 1, result.epochUnit);
+        new ValueVector(array.type.getElementType(), result.arena, 1, array.epochUnit);
     return row -> {
       if (array.isAbsent(row)) {
         result.setNull(row);

@@ -87,7 +87,7 @@ public final class RecordScope {
     RecordValue(Evaluator source) {
       this.source = source;
       ValueVector vector = source.getResult();
-      result = new ValueVector(vector.type, vector.arena, recordByRow.length);
+      result = new ValueVector(vector.type, vector.arena, recordByRow.length, vector.epochUnit);
       retained = new ValueVector(vector.type, vector.arena, 1);
     }
 

@@ -13,10 +13,6 @@ public final class MirrorFollower {
   /** A mirror that could not be stored is loaded again after this time. */
   private static final long RETRY_DELAY_MILLIS = 10_000;
 
-  /** The position of such a mirror. It has no version, and no node has an update for it. */
-  private static final MirrorPosition FAILED =
-      new MirrorPosition(Long.MAX_VALUE, Long.MAX_VALUE, MirrorPosition.NO_CHUNK);
-
   private final MirrorStore store;
   private final Map<String, ShardWriter[]> shardsByName = new TreeMap<>();
   private final Map<String, MirrorPosition> positions = new TreeMap<>();
@@ -53,7 +49,7 @@ public final class MirrorFollower {
       retainMirrors(response.names());
     }
     if (listMillis >= retryMillis) {
-      positions.values().removeIf(FAILED::equals);
+      positions.values().removeIf(MirrorPosition.FAILED::equals);
     }
     IOException failure = null;
     for (MirrorResponse.Update update : response.updates()) {
@@ -61,7 +57,7 @@ public final class MirrorFollower {
         applyUpdate(update);
       } catch (IOException e) {
         deleteMirror(update.name());
-        positions.put(update.name(), FAILED);
+        positions.put(update.name(), MirrorPosition.FAILED);
         retryMillis = listMillis + RETRY_DELAY_MILLIS;
         failure = new IOException("mirror " + update.name() + ": " + e.getMessage(), e);
       }

@@ -12,9 +12,10 @@ import java.util.Set;
  * members of its result, and an inner join is a filter on it. Only ITEM and IS_NULL take that
  * result, because before the aggregate it is not JSON; see {@link Projection}.
  *
+ * @param epochUnit the unit of the times that are numbers in the table's collections
  * @param keys the values of the table's primary key, with the types of its columns
  */
-public record Lookup(int tableId, String tableName, List<Expression> keys) {
+public record Lookup(int tableId, String tableName, EpochUnit epochUnit, List<Expression> keys) {
   private static final long SECOND_MILLIS = 1000;
 
   /**
@@ -58,11 +59,13 @@ public record Lookup(int tableId, String tableName, List<Expression> keys) {
     return new Lookup(
         ((Long) Objects.requireNonNull(((Expression.Literal) arguments.get(0)).value())).intValue(),
         String.valueOf(((Expression.Literal) arguments.get(1)).value()),
-        arguments.subList(2, arguments.size()));
+        EpochUnit.valueOf(String.valueOf(((Expression.Literal) arguments.get(2)).value())),
+ arguments.subList(3, arguments.size()));
   }
 
   public Expression toCall(DataType rowType) {
     List<Expression> arguments = new ArrayList<>(keys);
+    arguments.addFirst(new Expression.Literal(DataType.STRING, epochUnit.name()));
     arguments.addFirst(new Expression.Literal(DataType.STRING, tableName));
     arguments.addFirst(new Expression.Literal(DataType.BIGINT, (long) tableId));
     return new Expression.Call(rowType, ScalarFunction.LOOKUP, arguments);

@@ -185,7 +185,7 @@ public enum ScalarFunction {
    */
   TUPLE,
   /**
-   * (BIGINT literal id, STRING literal name, the values of a primary key...) to ELEMENT_ROW: the
+   * (BIGINT literal id, STRING literals of the name and the {@link EpochUnit}, the values of a primary key...) to ELEMENT_ROW: the
    * row of a keyed table, or NULL. See {@link Lookup}.
    */
   LOOKUP,

@@ -11,12 +11,22 @@ import java.util.function.Predicate;
 
 /**
  * A node's report that views wait, because its executors fail for a cause that no record is known
- * to determine.
+ * to determine, or because it lacks the rows of a table that they join.
  *
  * @param poisonMark the mark that would skip the record at which they fail. It is empty until that
  *     record is known, and if the executors cannot even load the views
  */
-public record Stall(List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+public record Stall(Cause cause, List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+  /** The ordinals are part of the entry format. */
+  public enum Cause {
+    EXECUTORS,
+    JOINED_TABLE
+  }
+
+  public Stall(List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+    this(Cause.EXECUTORS, viewIds, reason, poisonMark);
+  }
+
   /**
    * Returns the command that skips a record, if a node reports that {@code view} waits for it. For
    * a record that is marked already, it is one without an effect.
@@ -43,18 +53,22 @@ public record Stall(List<Integer> viewIds, String reason, Optional<Command.Conde
 
   static Stall readFrom(WireReader reader) {
     return new Stall(
+ reader.readEnum(Cause.values()),
         List.copyOf(reader.readList(WireReader::readVarInt)),
         reader.readString(),
         reader.readOptional(input -> (Command.Condemn) CommandCodec.read(input)));
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeList(viewIds, (viewId, output) -> output.writeVarInt(viewId));
+    writer.writeEnum(cause).writeList(viewIds, (viewId, output) -> output.writeVarInt(viewId));
     writer.writeString(reason).writeOptional(poisonMark, CommandCodec::write);
   }
 
   /** Returns the reason, and what an operator can do about it for the view {@code viewName}. */
   public String formatMessage(String viewName) {
+    if (cause == Cause.JOINED_TABLE) {
+      return "view %s waits, because %s. It catches up once the rows are there".formatted(viewName, reason);
+    }
     String skipRemedy =
         poisonMark
             .map(

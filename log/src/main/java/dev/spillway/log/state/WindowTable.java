@@ -893,6 +893,14 @@ public final class WindowTable {
     return minMillis;
   }
 
+  /** Returns the views that join a keyed table, before or after their aggregate. */
+  public List<Integer> listJoiningViewIds(int tableId) {
+    return joiningViews.stream()
+        .filter(view -> view.joinsTable(id -> id == tableId))
+        .map(view -> view.getId().definitionId())
+        .toList();
+  }
+
   /** Returns the columns that views and their unpublished windows join before the aggregate. */
   public List<Projection> listProjections() {
     return joiningViews.stream().flatMap(OutputState::streamProjections).distinct().toList();

@@ -128,7 +128,7 @@ class TableLogTest {
   @Test
   void unpublishedWindowKeepsItsVersionAndItsTable() {
     Expression row =
-        new Lookup(TABLE_ID, TABLE.name(), List.of(new Expression.Literal(DataType.BIGINT, 1L)))
+        new Lookup(TABLE_ID, TABLE.name(), TABLE.epochUnit(), List.of(new Expression.Literal(DataType.BIGINT, 1L)))
             .toCall(DataType.elementRow(List.of()));
     ViewDefinition plain = SequencerFixture.createView(7, 1000);
     ViewDefinition joining =

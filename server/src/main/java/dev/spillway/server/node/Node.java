@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.log.ResultSpace;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
@@ -145,6 +146,7 @@ public final class Node implements AutoCloseable {
                 CompletableFuture.completedFuture(request)
                     .thenComposeAsync(mirrors::pollLocally, mainLoop)
                     .join(),
+            ResultSpace.getMinFreeBytes(config.log().reservedDiskBytes()),
             LOG::warn);
     transport.setTicketRedeemer(router::redeemTicket);
     WorkerKeyGate keyGate = new WorkerKeyGate(System::nanoTime, residents::isRunning);

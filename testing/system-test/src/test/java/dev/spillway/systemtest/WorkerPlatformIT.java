@@ -232,7 +232,7 @@ class WorkerPlatformIT {
         RunOptions.DEFAULT.withScorer(FraudScorer.load(INSTALLATION.getExampleUdfJar())));
   }
 
-  private static double readWorkerCpuSeconds(LocalCluster cluster) throws Exception {
+  static double readWorkerCpuSeconds(LocalCluster cluster) throws Exception {
     return cluster
         .send(cluster.createRequest(0, "/metrics"))
         .body()

@@ -127,7 +127,7 @@ public final class WorkerStartUpBenchmark {
             .map(joined -> new MirrorResponse.Update(joined.name(), false, List.of(generateRows(joined)), position))
             .toList();
     BlockingQueue<MirrorResponse> responses = new SynchronousQueue<>();
-    keeper.start(_ -> responses.take(), System.err::println);
+    keeper.start(_ -> responses.take(), /* minFreeBytes= */ 0, System.err::println);
     responses.put(new MirrorResponse(1, 0, List.of(), updates));
     // The keeper takes this one when it has applied the first, and ignores it.
     responses.put(new MirrorResponse(0, 0, List.of(), List.of()));

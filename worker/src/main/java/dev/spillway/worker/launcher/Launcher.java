@@ -86,7 +86,7 @@ public final class Launcher implements AutoCloseable {
           new RemoteFeed(
               this::listConnectedNodes,
               address -> command.connectAsLauncher(Address.parse(address)));
-      command.getMirrorKeeper().start(feed, LOG::warn);
+      command.getMirrorKeeper().start(feed, /* minFreeBytes= */ 0, LOG::warn);
     }
     // A training run may be in progress, and the next worker must not wait for it.
     command.setPlans(configuration.plans());

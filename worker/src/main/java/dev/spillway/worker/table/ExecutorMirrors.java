@@ -55,7 +55,7 @@ public final class ExecutorMirrors implements MirrorSource {
   private Path startKeeper() {
     Path jarDirectory = Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY));
     MirrorKeeper keeper = new MirrorKeeper(jarDirectory.resolveSibling(""));
-    keeper.start(new RemoteFeed(() -> nodes, connector), System.err::println);
+    keeper.start(new RemoteFeed(() -> nodes, connector), /* minFreeBytes= */ 0, System.err::println);
     return keeper.getDirectory();
   }
 
@@ -66,7 +66,7 @@ public final class ExecutorMirrors implements MirrorSource {
     try {
       Path directory = Files.createTempDirectory("spillway-training");
       try {
-        new MirrorFollower(new MirrorFiles(directory))
+        new MirrorFollower(new MirrorFiles(directory, /* minFreeBytes= */ 0))
             .applyResponse(new MirrorResponse(1, 0, List.of(name), List.of(update)));
         return new MappedMirrors(directory).openVersion(name, versionMillis);
       } finally {

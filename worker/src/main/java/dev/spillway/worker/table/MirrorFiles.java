@@ -33,12 +33,15 @@ final class MirrorFiles implements MirrorStore {
   private static final int WRITE_BYTES = 1 << 20;
 
   private final Path directory;
+  private final long minFreeBytes;
   private final Map<Path, Arena> mappings = new HashMap<>();
 
   /** Shows other processes that the directory is in use. */
   private @Nullable FileChannel lock;
 
-  MirrorFiles(Path directory) {
+  /** A shard that would leave less than {@code minFreeBytes} of the disk is not created. */
+  MirrorFiles(Path directory, long minFreeBytes) {
+    this.minFreeBytes = minFreeBytes;
     this.directory = directory;
   }
 
@@ -49,6 +52,10 @@ final class MirrorFiles implements MirrorStore {
   @Override
   public ByteBuffer createShard(String name, int shardIndex, int byteCount) throws IOException {
     lockDirectory();
+    if (directory.toFile().getUsableSpace() - byteCount < minFreeBytes) {
+      throw new IOException(
+          "a file of %d bytes would leave less than %d bytes of the disk free".formatted(byteCount, minFreeBytes));
+    }
     Path file = directory.resolve(CREATED_FILE);
     unmapFile(file);
     try (FileChannel channel = FileChannel.open(file, CREATE, TRUNCATE_EXISTING, READ, WRITE)) {

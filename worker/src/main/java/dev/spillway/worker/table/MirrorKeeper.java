@@ -37,18 +37,21 @@ public final class MirrorKeeper {
     return directory;
   }
 
-  /** Follows {@code feed} until the process ends. Later calls have no effect. */
-  public synchronized void start(Feed feed, Consumer<String> warnings) {
+  /**
+   * Follows {@code feed} until the process ends. Later calls have no effect.
+   *
+   * @param minFreeBytes the disk space that the mirrors leave to others
+   */
+  public synchronized void start(Feed feed, long minFreeBytes, Consumer<String> warnings) {
     if (!isStarted) {
       isStarted = true;
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> MirrorFiles.deleteDirectory(directory)));
-      Thread.ofPlatform().daemon().name("mirror-keeper").start(() -> followFeed(feed, warnings));
+      Thread.ofPlatform().daemon().name("mirror-keeper").start(() -> followFeed(feed, new MirrorFiles(directory, minFreeBytes), warnings));
     }
   }
 
-  private void followFeed(Feed feed, Consumer<String> warnings) {
-    MirrorFiles files = new MirrorFiles(directory);
+  private void followFeed(Feed feed, MirrorFiles files, Consumer<String> warnings) {
     MirrorFollower follower = new MirrorFollower(files);
     try {
       files.deleteAbandonedDirectories();

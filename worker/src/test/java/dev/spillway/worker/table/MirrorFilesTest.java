@@ -43,7 +43,7 @@ class MirrorFilesTest {
   @BeforeEach
   void createFollower() {
     directory = cacheDirectory.resolve("first");
-    follower = new MirrorFollower(new MirrorFiles(directory));
+    follower = new MirrorFollower(new MirrorFiles(directory, 0));
     mirrors = new MappedMirrors(directory);
   }
 
@@ -114,7 +114,7 @@ class MirrorFilesTest {
 
   @Test
   void mirrorThatCannotBeStoredHasNoVersionAndIsLoadedAgainLater() throws IOException {
-    Files.createFile(directory);
+    follower = new MirrorFollower(new MirrorFiles(directory, Long.MAX_VALUE));
 
     assertThatThrownBy(() -> applyChanges(1000, Map.of("a", "first"))).hasMessageContaining(NAME);
     assertThat(follower.createRequest().positions().values())
@@ -130,7 +130,7 @@ class MirrorFilesTest {
     Path abandoned = Files.createDirectory(cacheDirectory.resolve("abandoned"));
     Files.createFile(abandoned.resolve("lock"));
 
-    new MirrorFiles(cacheDirectory.resolve("second")).deleteAbandonedDirectories();
+    new MirrorFiles(cacheDirectory.resolve("second"), 0).deleteAbandonedDirectories();
 
     assertThat(abandoned).doesNotExist();
     assertThat(findRow(openVersion(1000), "a")).isEqualTo("first");

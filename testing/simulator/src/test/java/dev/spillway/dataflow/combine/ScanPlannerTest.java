@@ -48,7 +48,7 @@ class ScanPlannerTest {
         .forEach(view -> Slices.addPendingWindow(slice, view));
 
     List<ScanPlanner.Scan> scans =
-        new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice);
+        new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of(), _ -> false).listScans(slice);
 
     assertThat(scans).hasSize(1);
     assertThat(scans.getFirst().plan().views())
@@ -77,7 +77,7 @@ class ScanPlannerTest {
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
-    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of());
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of(), _ -> false);
 
     planner.separate(slice.tableId());
 
@@ -103,7 +103,7 @@ class ScanPlannerTest {
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
 
-    assertThat(new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of()).listScans(slice))
+    assertThat(new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of(), _ -> false).listScans(slice))
         .map(scan -> scan.plan().views().stream().map(ViewDefinition::name).toList())
         .containsExactly(List.of("one_a", "two_a"), List.of("one_b", "two_b"), List.of("cheap"));
   }
@@ -119,7 +119,7 @@ class ScanPlannerTest {
     TablePlan plan = catalog.getTablePlan(catalog.tables().getFirst());
     Slice slice = Slices.createOpenSlice(plan, 0, 1000);
     plan.views().forEach(view -> Slices.addPendingWindow(slice, view));
-    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of());
+    ScanPlanner planner = new ScanPlanner(Clock.SYSTEM, (_, _) -> List.of(), _ -> false);
     Set<OutputId> outputIds = planner.listScans(slice).getFirst().outputIds();
 
     List<Integer> scanCounts = new ArrayList<>();
