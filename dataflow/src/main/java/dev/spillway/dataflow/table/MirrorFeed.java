@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.table;
 
+import dev.spillway.log.state.MirrorStep;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.RowProjector;
 import dev.spillway.engine.mirror.ChangeBlock;

@@ -65,7 +65,7 @@ public record StateSegment(
         + chunksByGroup.stream().flatMap(List::stream).mapToLong(Chunk::length).sum();
   }
 
-  public List<Chunk> listChunks() {
+  List<Chunk> listChunks() {
     return chunksByGroup.stream().flatMap(List::stream).toList();
   }
 

@@ -56,12 +56,12 @@ public final class TableLog {
   }
 
   /** Returns the time from which each whole second is still a boundary between segments. */
-  public long getMinVersionMillis() {
+  long getMinVersionMillis() {
     return policy.getNewStartMillis();
   }
 
   /** Returns the time before which the segments may lack deletions, or 0. */
-  public long getBaseMillis() {
+  long getBaseMillis() {
     return baseMillis;
   }
 

@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import java.util.ArrayList;
+import dev.spillway.engine.mirror.MirrorPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
@@ -162,6 +164,46 @@ class TableLogTest {
     setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of());
     runWindow();
     assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSizeLessThan(16);
+  }
+
+  @Test
+  void mirrorThatKeepsUpGetsEachWindowOnceAndNoCompaction() {
+    MirrorPosition position = MirrorPosition.EMPTY;
+    List<MirrorStep.Part> parts = new ArrayList<>();
+    for (int index = 0; index < 120; index++) {
+      runWindow();
+      if (MirrorStep.isDue(getLog(), position)) {
+        MirrorStep step = MirrorStep.plan(getLog(), position);
+        assertThat(step.isRestart()).isFalse();
+        parts.addAll(step.parts());
+        position = step.position();
+      }
+    }
+
+    int keyGroupCount = getLog().listSegments(Long.MAX_VALUE).getLast().keyGroups().count();
+    assertThat(getLog().getBaseMillis()).isPositive();
+    assertThat(parts).doesNotHaveDuplicates().hasSizeBetween(117 * keyGroupCount, 120 * keyGroupCount);
+    assertThat(position.hasVersion(Lookup.getRecordVersionMillis(sequencer.timeMillis))).isTrue();
+  }
+
+  @Test
+  void mirrorBehindDroppedDeletionsStartsAgainAndGetsEachChunkOnce() {
+    IntStream.range(0, 8).forEach(_ -> runWindow());
+    MirrorPosition position = MirrorStep.plan(getLog(), MirrorPosition.EMPTY).position();
+    IntStream.range(0, 40).forEach(_ -> runWindow());
+
+    SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
+    TableLog log = restored.getWindows().findTableLog(TABLE_ID).orElseThrow();
+    List<MirrorStep> steps = new ArrayList<>();
+    while (MirrorStep.isDue(log, position)) {
+      steps.add(MirrorStep.plan(log, position));
+      position = steps.getLast().position();
+    }
+
+    assertThat(steps).hasSizeGreaterThan(1).filteredOn(MirrorStep::isRestart).containsExactly(steps.getFirst());
+    assertThat(steps.stream().flatMap(step -> step.parts().stream()).map(MirrorStep.Part::chunkId))
+        .containsExactlyElementsOf(
+            log.listSegments(position.completeMillis()).stream().flatMap(StateSegment::streamChunkIds).toList());
   }
 
   private void setCatalog(List<TableDefinition> tables, List<ViewDefinition> views) {

@@ -125,7 +125,7 @@ class ArchitectureTest {
     "engine,    codec",
     "sql,       codec engine.plan engine.regex engine.stage",
     "transport, codec",
-    "log,       codec transport engine.batch engine.eventtime engine.plan engine.stage",
+    "log,       codec transport engine.batch engine.eventtime engine.mirror engine.plan engine.stage",
     "worker,    codec transport.. engine engine.mirror engine.plan",
     "dataflow,  codec transport engine engine.batch engine.eventtime engine.mirror engine.plan engine.running engine.spill engine.stage log log.state worker.protocol",
     "server,    codec transport.. engine.batch engine.mirror engine.plan engine.regex engine.stage sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",

@@ -1,9 +1,7 @@
-package dev.spillway.dataflow.table;
+package dev.spillway.log.state;
 
 import dev.spillway.engine.mirror.MirrorPosition;
 import dev.spillway.engine.plan.Lookup;
-import dev.spillway.log.state.StateSegment;
-import dev.spillway.log.state.TableLog;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,15 +13,15 @@ import java.util.List;
  * repeats some changes and does no harm. But a compaction of the first segment drops deletions, so
  * a mirror that has not passed its end starts again.
  */
-record MirrorStep(boolean isRestart, List<Part> parts, MirrorPosition position) {
+public record MirrorStep(boolean isRestart, List<Part> parts, MirrorPosition position) {
   private static final int MAX_BYTES = 4 << 20;
   private static final int MAX_PART_COUNT = 64;
 
   /** One chunk of the segment that ends at {@code endMillis}. */
-  record Part(long chunkId, long endMillis) {}
+  public record Part(long chunkId, long endMillis) {}
 
   /** Returns whether {@code table} has a version that a mirror at {@code position} lacks. */
-  static boolean isDue(TableLog table, MirrorPosition position) {
+  public static boolean isDue(TableLog table, MirrorPosition position) {
     return position.completeMillis() < getLatestVersionMillis(table);
   }
 
@@ -32,7 +30,7 @@ record MirrorStep(boolean isRestart, List<Part> parts, MirrorPosition position) 
   }
 
   /** Requires {@link #isDue}. */
-  static MirrorStep plan(TableLog table, MirrorPosition start) {
+  public static MirrorStep plan(TableLog table, MirrorPosition start) {
     long targetMillis = getLatestVersionMillis(table);
     List<StateSegment> segments =
         table.listSegments(targetMillis).stream()
