@@ -1,6 +1,5 @@
 package dev.spillway.dataflow;
 
-import dev.spillway.dataflow.table.JoinStalls;
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -12,6 +11,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.dataflow.runtime.WindowTimeline;
+import dev.spillway.dataflow.table.JoinStalls;
 import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
@@ -222,7 +222,8 @@ public final class Dataflow {
     }
     spillArea.deleteUnneededFiles();
     spillArea.addUsage(usage);
-    admission.update(usage, joinStalls.listStalls(log.getState(), environment.clock().getMonotonicMillis()));
+    admission.update(
+        usage, joinStalls.listStalls(log.getState(), environment.clock().getMonotonicMillis()));
   }
 
   private void speculate(long chunkId, List<BatchDescriptor> batches) {

@@ -133,7 +133,8 @@ final class LookupJoinBinder {
   /** Returns the value of a key column. Removes its equality if the lookup alone ensures that. */
   private Expression bindKey(Column column, List<SqlNode> conditions) {
     // No real lookup lacks keys, so this one marks the columns of the table.
-    Expression marker = new Lookup(table.id(), table.name(), table.epochUnit(), List.of()).toCall(rowType);
+    Expression marker =
+        new Lookup(table.id(), table.name(), table.epochUnit(), List.of()).toCall(rowType);
     ExpressionBinder binder = binders.apply(createScope(marker));
     for (SqlNode condition : conditions) {
       for (int side = 0; side < 2 && condition.getKind() == SqlKind.EQUALS; side++) {

@@ -1,6 +1,5 @@
 package dev.spillway.sql;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LookupJoinTest {
   private static final String PRODUCTS =
@@ -101,7 +101,8 @@ class LookupJoinTest {
     String declaration =
         "(id INT PRIMARY KEY NOT ENFORCED, times ARRAY<TIMESTAMP(3)>) WITH ('timestamp-unit' = 'milliseconds')";
     Catalog catalog =
-        Fixtures.applyScript(CATALOG, "CREATE TABLE t " + declaration + "; CREATE VIEW v AS " + query);
+        Fixtures.applyScript(
+            CATALOG, "CREATE TABLE t " + declaration + "; CREATE VIEW v AS " + query);
     LocalTable table = new LocalTable(declaration).write("{'id':1,'times':[1800000000]}");
 
     assertThat(runView(catalog, Map.of("t", table), "{'k':1,'sizes':[1]}"))

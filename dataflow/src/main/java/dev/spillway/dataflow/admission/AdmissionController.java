@@ -1,7 +1,5 @@
 package dev.spillway.dataflow.admission;
 
-import java.util.stream.Stream;
-import dev.spillway.log.state.Stall;
 import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
@@ -20,6 +18,7 @@ import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.Stall;
 import dev.spillway.log.state.StateLog;
 import dev.spillway.log.state.StepWindow;
 import dev.spillway.log.state.WaitingInput;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only. */
 public final class AdmissionController implements Admission {

@@ -1,12 +1,11 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.engine.plan.Projection;
-import java.util.function.Predicate;
 import dev.spillway.dataflow.routing.UdfPool;
 import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**

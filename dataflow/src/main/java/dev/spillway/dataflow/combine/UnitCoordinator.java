@@ -89,7 +89,11 @@ public final class UnitCoordinator {
             maxKeyCount,
             new HashMap<>(),
             this::divideJob);
-    scans = new ScanPlanner(context.clock(), context.mirrors(), id -> context.getState().getWaitingViews().contains(id));
+    scans =
+        new ScanPlanner(
+            context.clock(),
+            context.mirrors(),
+            id -> context.getState().getWaitingViews().contains(id));
   }
 
   /** Starts work on this node's own input as soon as it commits. */

@@ -47,7 +47,8 @@ public final class JoinStalls {
       long sinceMillis = lateMillisByName.getOrDefault(projection.name(), nowMillis);
       lateMillis.put(projection.name(), sinceMillis);
       if (nowMillis - sinceMillis >= MIN_STALL_MILLIS) {
-        boolean hasFailed = mirrors.getLocalPosition(projection.name()).equals(MirrorPosition.FAILED);
+        boolean hasFailed =
+            mirrors.getLocalPosition(projection.name()).equals(MirrorPosition.FAILED);
         reasonsByTableId.put(projection.tableId(), hasFailed ? STORAGE_REASON : LATE_REASON);
       }
     }

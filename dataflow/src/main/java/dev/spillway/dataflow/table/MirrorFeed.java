@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.table;
 
-import dev.spillway.log.state.MirrorStep;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.RowProjector;
 import dev.spillway.engine.mirror.ChangeBlock;
@@ -12,6 +11,7 @@ import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.MirrorStep;
 import dev.spillway.log.state.TableLog;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Connection;

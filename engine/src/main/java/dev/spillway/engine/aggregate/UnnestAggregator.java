@@ -122,7 +122,8 @@ public final class UnnestAggregator implements RecordAggregator {
       };
     }
     return copyByRecordVector.computeIfAbsent(
-        bindRecordInput(reference), source -> new ValueVector(source.type, arena, capacity, source.epochUnit));
+        bindRecordInput(reference),
+        source -> new ValueVector(source.type, arena, capacity, source.epochUnit));
   }
 
   private ValueVector bindRecordInput(Expression reference) {

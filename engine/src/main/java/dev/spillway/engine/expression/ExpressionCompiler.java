@@ -218,7 +218,8 @@ public final class ExpressionCompiler {
     ScalarFunction function = call.function();
     Evaluator[] arguments =
         compileArguments(call, function == ScalarFunction.IN ? 1 : call.arguments().size(), demand);
-    ValueVector result = new ValueVector(call.type(), arena, capacity, getEpochUnit(call, arguments));
+    ValueVector result =
+        new ValueVector(call.type(), arena, capacity, getEpochUnit(call, arguments));
     if (joinedRows == null && function == ScalarFunction.LOOKUP) {
       return joinedTables.compileLookup(call, arguments, result);
     }

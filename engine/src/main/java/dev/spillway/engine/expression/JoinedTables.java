@@ -1,8 +1,7 @@
 package dev.spillway.engine.expression;
 
-import dev.spillway.engine.vector.Selection;
-import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.json.RowText;
+import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.mirror.MirrorVersion;
 import dev.spillway.engine.mirror.PackedRow;
@@ -10,6 +9,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -67,7 +67,8 @@ public final class JoinedTables {
       for (int index = 0; index < keys.getKeyCount(); index++) {
         long packedRow = keys.getRow(index);
         result.values[rowByKeyIndex[index]] = packedRow;
-        result.states[rowByKeyIndex[index]] = packedRow < 0 ? ValueVector.NULL : ValueVector.PRESENT;
+        result.states[rowByKeyIndex[index]] =
+            packedRow < 0 ? ValueVector.NULL : ValueVector.PRESENT;
       }
       return result;
     }

@@ -15,7 +15,8 @@ public record MirrorPosition(long minVersionMillis, long completeMillis, long ne
   public static final MirrorPosition EMPTY = new MirrorPosition(0, Long.MIN_VALUE, NO_CHUNK);
 
   /** That of a mirror that could not be stored. It has no version, and gets no update. */
-  public static final MirrorPosition FAILED = new MirrorPosition(Long.MAX_VALUE, Long.MAX_VALUE, NO_CHUNK);
+  public static final MirrorPosition FAILED =
+      new MirrorPosition(Long.MAX_VALUE, Long.MAX_VALUE, NO_CHUNK);
 
   public boolean hasVersion(long versionMillis) {
     return minVersionMillis <= versionMillis && versionMillis <= completeMillis;

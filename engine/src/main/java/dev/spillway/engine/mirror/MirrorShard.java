@@ -105,9 +105,10 @@ public final class MirrorShard {
   }
 
   /** Brings an entry into the CPU's cache. The result has no meaning. */
-  long loadEntry(int entry) {
+  int loadEntry(int entry) {
     int limit = buffer.capacity() - 1;
-    return buffer.get(Math.clamp(entry, 0, limit)) + buffer.get(Math.clamp(entry + TYPICAL_ENTRY_BYTES, 0, limit));
+    return buffer.get(Math.clamp(entry, 0, limit))
+        + buffer.get(Math.clamp(entry + TYPICAL_ENTRY_BYTES, 0, limit));
   }
 
   /** Returns the offset of the key's slot or, complemented, that of the empty slot for it. */

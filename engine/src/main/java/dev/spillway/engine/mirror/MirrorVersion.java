@@ -49,8 +49,8 @@ public final class MirrorVersion {
   /**
    * Appends the {@link PackedRow} of each key of {@code batch} to {@code output}.
    *
-   * <p>A key that is not in the CPU's cache costs two dependent memory accesses. The first two loops
-   * make those for many keys at the same time; see journal/keyed-tables.md.
+   * <p>A key that is not in the CPU's cache costs two dependent memory accesses. The first two
+   * loops make those for many keys at the same time; see journal/keyed-tables.md.
    */
   public void copyRows(KeyBatch batch, ByteArena output) {
     long[] hashes = batch.hashes;

@@ -60,7 +60,7 @@ public record Lookup(int tableId, String tableName, EpochUnit epochUnit, List<Ex
         ((Long) Objects.requireNonNull(((Expression.Literal) arguments.get(0)).value())).intValue(),
         String.valueOf(((Expression.Literal) arguments.get(1)).value()),
         EpochUnit.valueOf(String.valueOf(((Expression.Literal) arguments.get(2)).value())),
- arguments.subList(3, arguments.size()));
+        arguments.subList(3, arguments.size()));
   }
 
   public Expression toCall(DataType rowType) {

@@ -185,8 +185,8 @@ public enum ScalarFunction {
    */
   TUPLE,
   /**
-   * (BIGINT literal id, STRING literals of the name and the {@link EpochUnit}, the values of a primary key...) to ELEMENT_ROW: the
-   * row of a keyed table, or NULL. See {@link Lookup}.
+   * (BIGINT literal id, STRING literals of the name and the {@link EpochUnit}, the values of a
+   * primary key...) to ELEMENT_ROW: the row of a keyed table, or NULL. See {@link Lookup}.
    */
   LOOKUP,
   /** (STRING) to BOOLEAN: a failure with that reason. SQL has no name for it. */

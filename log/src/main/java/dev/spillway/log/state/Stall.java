@@ -16,7 +16,8 @@ import java.util.function.Predicate;
  * @param poisonMark the mark that would skip the record at which they fail. It is empty until that
  *     record is known, and if the executors cannot even load the views
  */
-public record Stall(Cause cause, List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+public record Stall(
+    Cause cause, List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
   /** The ordinals are part of the entry format. */
   public enum Cause {
     EXECUTORS,
@@ -53,7 +54,7 @@ public record Stall(Cause cause, List<Integer> viewIds, String reason, Optional<
 
   static Stall readFrom(WireReader reader) {
     return new Stall(
- reader.readEnum(Cause.values()),
+        reader.readEnum(Cause.values()),
         List.copyOf(reader.readList(WireReader::readVarInt)),
         reader.readString(),
         reader.readOptional(input -> (Command.Condemn) CommandCodec.read(input)));
@@ -67,7 +68,8 @@ public record Stall(Cause cause, List<Integer> viewIds, String reason, Optional<
   /** Returns the reason, and what an operator can do about it for the view {@code viewName}. */
   public String formatMessage(String viewName) {
     if (cause == Cause.JOINED_TABLE) {
-      return "view %s waits, because %s. It catches up once the rows are there".formatted(viewName, reason);
+      return "view %s waits, because %s. It catches up once the rows are there"
+          .formatted(viewName, reason);
     }
     String skipRemedy =
         poisonMark

@@ -1,9 +1,8 @@
 package dev.spillway.log.state;
 
-import java.util.ArrayList;
-import dev.spillway.engine.mirror.MirrorPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.mirror.MirrorPosition;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -16,6 +15,7 @@ import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -130,7 +130,11 @@ class TableLogTest {
   @Test
   void unpublishedWindowKeepsItsVersionAndItsTable() {
     Expression row =
-        new Lookup(TABLE_ID, TABLE.name(), TABLE.epochUnit(), List.of(new Expression.Literal(DataType.BIGINT, 1L)))
+        new Lookup(
+                TABLE_ID,
+                TABLE.name(),
+                TABLE.epochUnit(),
+                List.of(new Expression.Literal(DataType.BIGINT, 1L)))
             .toCall(DataType.elementRow(List.of()));
     ViewDefinition plain = SequencerFixture.createView(7, 1000);
     ViewDefinition joining =
@@ -182,7 +186,9 @@ class TableLogTest {
 
     int keyGroupCount = getLog().listSegments(Long.MAX_VALUE).getLast().keyGroups().count();
     assertThat(getLog().getBaseMillis()).isPositive();
-    assertThat(parts).doesNotHaveDuplicates().hasSizeBetween(117 * keyGroupCount, 120 * keyGroupCount);
+    assertThat(parts)
+        .doesNotHaveDuplicates()
+        .hasSizeBetween(117 * keyGroupCount, 120 * keyGroupCount);
     assertThat(position.hasVersion(Lookup.getRecordVersionMillis(sequencer.timeMillis))).isTrue();
   }
 
@@ -200,10 +206,15 @@ class TableLogTest {
       position = steps.getLast().position();
     }
 
-    assertThat(steps).hasSizeGreaterThan(1).filteredOn(MirrorStep::isRestart).containsExactly(steps.getFirst());
+    assertThat(steps)
+        .hasSizeGreaterThan(1)
+        .filteredOn(MirrorStep::isRestart)
+        .containsExactly(steps.getFirst());
     assertThat(steps.stream().flatMap(step -> step.parts().stream()).map(MirrorStep.Part::chunkId))
         .containsExactlyElementsOf(
-            log.listSegments(position.completeMillis()).stream().flatMap(StateSegment::streamChunkIds).toList());
+            log.listSegments(position.completeMillis()).stream()
+                .flatMap(StateSegment::streamChunkIds)
+                .toList());
   }
 
   private void setCatalog(List<TableDefinition> tables, List<ViewDefinition> views) {

@@ -1,11 +1,11 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.ResultSpace;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.ResultSpace;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.server.catalog.CatalogBudget;
 import dev.spillway.server.catalog.CatalogService;

@@ -1,20 +1,17 @@
 package dev.spillway.systemtest;
 
-import dev.spillway.engine.mirror.PackedRow;
-import dev.spillway.engine.mirror.MirrorResponse;
-import dev.spillway.engine.mirror.MirrorPosition;
-import dev.spillway.engine.mirror.ChangeBlock;
-import java.nio.charset.StandardCharsets;
-import java.util.concurrent.SynchronousQueue;
-import dev.spillway.engine.vector.ValueVector;
-import dev.spillway.engine.plan.DataType;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.worker.table.MirrorKeeper;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.mirror.ChangeBlock;
+import dev.spillway.engine.mirror.MirrorPosition;
+import dev.spillway.engine.mirror.MirrorResponse;
+import dev.spillway.engine.mirror.PackedRow;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.ValueVector;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.testkit.workload.EventEncoder;
 import dev.spillway.testkit.workload.EventGenerator;
@@ -33,11 +30,13 @@ import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.process.WorkerProcess;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
+import dev.spillway.worker.table.MirrorKeeper;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,6 +45,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -124,7 +124,10 @@ public final class WorkerStartUpBenchmark {
     List<MirrorResponse.Update> updates =
         plan.views().stream()
             .flatMap(view -> Projection.collect(view).stream())
-            .map(joined -> new MirrorResponse.Update(joined.name(), false, List.of(generateRows(joined)), position))
+            .map(
+                joined ->
+                    new MirrorResponse.Update(
+                        joined.name(), false, List.of(generateRows(joined)), position))
             .toList();
     BlockingQueue<MirrorResponse> responses = new SynchronousQueue<>();
     keeper.start(_ -> responses.take(), /* minFreeBytes= */ 0, System.err::println);
@@ -310,7 +313,14 @@ public final class WorkerStartUpBenchmark {
         }
         ranges.add(
             new BatchRange(
-                writer.finish(), 0, offset, ARRIVAL_MILLIS, BATCH_RECORD_COUNT, 0, BATCH_RECORD_COUNT, null));
+                writer.finish(),
+                0,
+                offset,
+                ARRIVAL_MILLIS,
+                BATCH_RECORD_COUNT,
+                0,
+                BATCH_RECORD_COUNT,
+                null));
         offset += BATCH_RECORD_COUNT;
       }
       tasks.add(ranges);

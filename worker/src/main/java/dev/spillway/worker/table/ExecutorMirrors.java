@@ -55,7 +55,8 @@ public final class ExecutorMirrors implements MirrorSource {
   private Path startKeeper() {
     Path jarDirectory = Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY));
     MirrorKeeper keeper = new MirrorKeeper(jarDirectory.resolveSibling(""));
-    keeper.start(new RemoteFeed(() -> nodes, connector), /* minFreeBytes= */ 0, System.err::println);
+    keeper.start(
+        new RemoteFeed(() -> nodes, connector), /* minFreeBytes= */ 0, System.err::println);
     return keeper.getDirectory();
   }
 

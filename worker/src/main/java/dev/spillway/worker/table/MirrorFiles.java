@@ -54,7 +54,8 @@ final class MirrorFiles implements MirrorStore {
     lockDirectory();
     if (directory.toFile().getUsableSpace() - byteCount < minFreeBytes) {
       throw new IOException(
-          "a file of %d bytes would leave less than %d bytes of the disk free".formatted(byteCount, minFreeBytes));
+          "a file of %d bytes would leave less than %d bytes of the disk free"
+              .formatted(byteCount, minFreeBytes));
     }
     Path file = directory.resolve(CREATED_FILE);
     unmapFile(file);

@@ -47,7 +47,10 @@ public final class MirrorKeeper {
       isStarted = true;
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> MirrorFiles.deleteDirectory(directory)));
-      Thread.ofPlatform().daemon().name("mirror-keeper").start(() -> followFeed(feed, new MirrorFiles(directory, minFreeBytes), warnings));
+      Thread.ofPlatform()
+          .daemon()
+          .name("mirror-keeper")
+          .start(() -> followFeed(feed, new MirrorFiles(directory, minFreeBytes), warnings));
     }
   }
 

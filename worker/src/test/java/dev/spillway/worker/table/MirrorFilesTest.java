@@ -1,11 +1,11 @@
 package dev.spillway.worker.table;
 
-import dev.spillway.engine.mirror.KeyBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.mirror.ChangeBlock;
+import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.mirror.MirrorFollower;
 import dev.spillway.engine.mirror.MirrorPosition;
 import dev.spillway.engine.mirror.MirrorResponse;
