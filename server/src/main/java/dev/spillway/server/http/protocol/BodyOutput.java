@@ -1,5 +1,7 @@
 package dev.spillway.server.http.protocol;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,16 +24,24 @@ import org.jspecify.annotations.Nullable;
 public final class BodyOutput {
   static final int BUFFER_BYTES = 64 * 1024;
   private static final int SMALL_BUFFER_BYTES = 4 * 1024;
+  private static final String CRLF = "\r\n";
 
   private final Channel channel;
   private final Duration stallTimeout;
   private final Quota largeBuffers;
+  private final boolean isChunked;
+
+  /** Output that is written here bypasses the HTTP encoder, but not TLS. */
+  private final @Nullable ChannelHandlerContext encoder;
+
   private ChannelFuture lastWrite;
   private long lastWriteNanos = System.nanoTime();
   private @Nullable ByteBuf buffer;
   private boolean isBufferLarge;
 
-  BodyOutput(Channel channel, Duration stallTimeout, Quota largeBuffers) {
+  BodyOutput(Channel channel, Duration stallTimeout, Quota largeBuffers, boolean isChunked) {
+ this.isChunked = isChunked;
+ encoder = channel.pipeline().context(HttpResponseEncoder.class);
     this.channel = channel;
     this.stallTimeout = stallTimeout;
     this.largeBuffers = largeBuffers;
@@ -69,7 +79,8 @@ public final class BodyOutput {
 
   /**
    * Sends all of {@code parts} without blocking, or nothing if they exceed a buffer or the socket
-   * has not taken all earlier output.
+   * has not taken all earlier output. It frames the chunk itself, because the encoder's three buffers
+   * and their gathering write cost a broadcast a sixth of its time.
    */
   public boolean trySend(List<ByteBuffer> parts) {
     long byteCount = 0;
@@ -77,17 +88,21 @@ public final class BodyOutput {
       byteCount += part.remaining();
     }
     if (buffer != null
+ || encoder == null
         || !lastWrite.isSuccess()
         || !channel.isActive()
         || byteCount > BUFFER_BYTES
         || byteCount > reserveCapacity(byteCount)) {
       return false;
     }
-    ByteBuf content = channel.alloc().directBuffer((int) byteCount);
+    String chunkStart = isChunked ? Long.toHexString(byteCount) + CRLF : "";
+    ByteBuf content = channel.alloc().directBuffer((int) byteCount + chunkStart.length() + CRLF.length());
+    content.writeCharSequence(chunkStart, StandardCharsets.US_ASCII);
     for (ByteBuffer part : parts) {
       content.writeBytes(part.array(), part.arrayOffset() + part.position(), part.remaining());
     }
-    sendBuffer(content);
+    content.writeCharSequence(isChunked ? CRLF : "", StandardCharsets.US_ASCII);
+    recordWrite(encoder.writeAndFlush(content));
     return true;
   }
 
@@ -112,7 +127,7 @@ public final class BodyOutput {
   public void flush() throws IOException, InterruptedException {
     awaitSent();
     if (buffer != null) {
-      sendBuffer(buffer);
+      recordWrite(channel.writeAndFlush(new DefaultHttpContent(buffer)));
       buffer = null;
     }
   }
@@ -127,8 +142,8 @@ public final class BodyOutput {
     }
   }
 
-  private void sendBuffer(ByteBuf content) {
-    send(new DefaultHttpContent(content));
+  private void recordWrite(ChannelFuture write) {
+    lastWrite = write;
     lastWriteNanos = System.nanoTime();
     if (isBufferLarge) {
       isBufferLarge = false;

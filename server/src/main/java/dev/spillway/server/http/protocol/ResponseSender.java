@@ -83,7 +83,7 @@ final class ResponseSender {
     // A stopped event loop drops this stage, whereas the promise would log the rejection.
     var _ =
         CompletableFuture.supplyAsync(
-                () -> runWriter(channel, server, writer), server.virtualThreads)
+                () -> runWriter(channel, server, writer, isChunked), server.virtualThreads)
             .thenAcceptAsync(
                 failure -> failure.ifPresentOrElse(sent::tryFailure, sent::trySuccess),
                 channel.eventLoop());
@@ -92,8 +92,8 @@ final class ResponseSender {
 
   /** Returns the failure, if any. */
   private static Optional<Exception> runWriter(
-      Channel channel, ServerContext server, Response.BodyWriter writer) {
-    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout(), server.largeBuffers);
+      Channel channel, ServerContext server, Response.BodyWriter writer, boolean isChunked) {
+    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout(), server.largeBuffers, isChunked);
     try {
       writer.writeBody(output);
       output.flush();

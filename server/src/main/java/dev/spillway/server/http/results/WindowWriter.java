@@ -1,5 +1,6 @@
 package dev.spillway.server.http.results;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -38,6 +39,9 @@ final class WindowWriter {
   private final ViewDefinition view;
   private final RowQuery query;
   private final RowSelector selector;
+
+  /** The latest catalog for which this writer is current. */
+  private @Nullable Catalog checkedCatalog;
 
   WindowWriter(WindowCache cache, ViewDefinition view, RowQuery query) {
     this.cache = cache;
@@ -106,11 +110,16 @@ final class WindowWriter {
   /** Returns a writer for the current definition of the view, if it has been replaced. */
   @SuppressWarnings("ReferenceEquality") // equals would compare whole plans for each window
   WindowWriter updateDefinition(Catalog catalog, Request request) {
-    return catalog
+    if (catalog == checkedCatalog) {
+      return this;
+    }
+    WindowWriter writer = catalog
         .findView(view.name())
         .filter(current -> current != view && current.id() == view.id())
         .map(current -> new WindowWriter(cache, current, RowQuery.parse(request, current)))
         .orElse(this);
+    writer.checkedCatalog = catalog;
+    return writer;
   }
 
   boolean isByEventTime() {
