@@ -68,7 +68,7 @@ public final class HttpEndpoint implements AutoCloseable {
               registry);
       ServerBootstrap bootstrap =
           new ServerBootstrap()
-              .group(threads.eventLoops)
+              .group(threads.acceptor, threads.eventLoops)
               .childOption(ChannelOption.TCP_NODELAY, true)
               .childHandler(createInitializer(settings.tls(), context));
       EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);

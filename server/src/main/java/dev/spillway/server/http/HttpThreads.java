@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  * task in any pool, so the connection limit bounds every queue.
  */
 final class HttpThreads implements AutoCloseable {
+  /** A busy event loop would let the backlog overflow when many clients connect at once. */
+  final EventLoopGroup acceptor = EventLoops.createGroup("http-accept", 1);
+
   final EventLoopGroup eventLoops;
   final ExecutorService ingestEncoders;
   final ExecutorService recentWindowEncoders;
@@ -39,6 +42,7 @@ final class HttpThreads implements AutoCloseable {
   /** Closes every connection, which also ends the virtual thread that writes to it. */
   @Override
   public void close() {
+    acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder, sortThread)
         .forEach(ExecutorService::shutdownNow);

@@ -31,7 +31,8 @@ class PausedEndpointTest extends EndpointFixture {
     assertThat(clients.getFirst().getInputStream().read()).isEqualTo('H');
     pause.lock();
     try {
-      await().until(() -> pause.getQueueLength() == SETTINGS.threadCount());
+      int loopCount = SETTINGS.threadCount() + 1; // With the one that accepts.
+      await().until(() -> pause.getQueueLength() == loopCount);
       clients.getFirst().getOutputStream().write(POST.getBytes(UTF_8));
       while (clients.size() < 100) {
         clients.add(sendRaw(POST));

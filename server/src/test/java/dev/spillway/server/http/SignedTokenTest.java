@@ -218,6 +218,24 @@ class SignedTokenTest extends EndpointFixture {
     assertThat(JSON.readTree(events.next()).findValuesAsText("revenue")).containsExactly("3");
   }
 
+  /** The first window can precede the stream's entry into the broadcast. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{'product':7}", "{'product':null}", "{'product':[7,8],'country':'US'}"})
+  void currentStreamShowsOnlyWhatAReadShows(String keys) throws Exception {
+    Iterator<String> events = openEvents(STREAM + "?access_token=" + signKeys(keys));
+    for (int index = 0; index < 3; index++) {
+      node.results.publishWindow(ROWS);
+      assertThat(JSON.readTree(events.next())).isEqualTo(parseSuccess(sendToken(signKeys(keys))));
+    }
+  }
+
+  @Test
+  void keyedStreamEndsAtTheExpiry() throws Exception {
+    String claims = "{'exp':%d,'views':['sales'],'keys':{'product':7}}";
+    String token = sign(claims.formatted(Instant.now().getEpochSecond() + 2));
+    assertThat(sendGet(STREAM + "?access_token=" + token).body()).contains("expired");
+  }
+
   @Test
   void streamEndsWhenAReplacementRemovesAClaimedColumn() throws Exception {
     Iterator<String> events = openEvents(STREAM + "?access_token=" + signKeys("{'product':7}"));

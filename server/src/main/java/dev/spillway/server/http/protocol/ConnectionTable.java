@@ -25,6 +25,9 @@ final class ConnectionTable {
    */
   private static final int ALLOWANCE_BYTES = 8 * 1024;
 
+  /** Connections past the limit stay open only to get their error, and each takes an open file. */
+  private static final int MAX_REFUSED_COUNT = 128;
+
   /** Each event loop has its own pools, so that an eviction frees its memory at once. */
   private record PoolKey(EventLoop eventLoop, boolean isAuthenticated) {}
 
@@ -39,6 +42,7 @@ final class ConnectionTable {
   private final AtomicLong pooledBytes = new AtomicLong();
   private final Set<Entry> authenticated = new HashSet<>();
   private final SequencedSet<Entry> unauthenticated = new LinkedHashSet<>();
+  private final SequencedSet<Entry> refused = new LinkedHashSet<>();
 
   ConnectionTable(HttpLimits limits, int eventLoopCount) {
     maxConnections = limits.maxConnections();
@@ -54,6 +58,9 @@ final class ConnectionTable {
       if (entry.isAdmitted) {
         evicted = getConnectionCount() < maxConnections ? null : unauthenticated.removeFirst();
         unauthenticated.add(entry);
+      } else {
+        evicted = refused.size() < MAX_REFUSED_COUNT ? null : refused.removeFirst();
+        refused.add(entry);
       }
     }
     if (evicted != null) {
@@ -121,6 +128,7 @@ final class ConnectionTable {
       synchronized (ConnectionTable.this) {
         authenticated.remove(this);
         unauthenticated.remove(this);
+        refused.remove(this);
       }
     }
 
