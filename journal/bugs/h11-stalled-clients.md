@@ -32,16 +32,19 @@ but a node that has not answered ApiVersions does not count as up. Measured with
 
 The first disconnects are what makes a client refresh its metadata until the other nodes have a new leader, hence the 2 s.
 
-**The first 2 s.** A node now answers librdkafka with its last metadata during them, so an outage causes one disconnect at most. franz-go always gets that answer: it asks the nodes in turn,
-and release 1.20 takes a close at its first request for a missing SASL setting. That part has only a unit test. Three nodes behind iptables, librdkafka 2.14, four producers, two faults of each kind:
+**The first 2 s.** A node now answers librdkafka with its last metadata during them, and holds its ApiVersions for 700 ms. franz-go always gets the last metadata: it asks the nodes in turn,
+and release 1.20 takes a close at its first request for a missing SASL setting. That part has only a unit test. Three nodes behind iptables on a busy machine, librdkafka 2.14, four producers:
 
-| Longest wait of the producers | Disconnects | Last metadata |
-|---|---|---|
-| The leader is cut off | 1.3 to 2.8 s | 2.4 to 2.6 s |
-| A follower is cut off | 2.1 to 2.4 s | 2.2 to 2.5 s |
-| After all links were cut for 2.5 s | 1.2 to 1.5 s | 1.0 to 1.4 s |
+| Longest wait of the producers, in s | Disconnects | Last metadata | Also the short hold |
+|---|---|---|---|
+| The leader is cut off, twice | 1.3 to 2.8 | 2.4 to 2.6 | 1.7 to 3.3 |
+| A follower is cut off, once or twice | 2.1 to 2.4 | 2.2 to 2.5 | 2.2 to 2.5 |
+| After all links were cut for 2.5 s | 1.2 to 1.5 | 1.0 to 1.4 | |
+| The same, with such outages 11 to 15 s apart | | 1.2 to 2.0, and up to 4.1 beside a build | 0.6 to 1.3, and once 2.0 |
 
-So a stale answer did not keep a client on a cut-off node, which was the reason for the disconnect. **Wrong guess:** that the disconnects caused the remaining second.
+In the last row an HTTP producer waited 0.4 to 1.2 s, which is the cluster's own recovery. A stale answer did not keep a client on a cut-off node, which was the reason for the disconnect.
+**Wrong guess:** that Metadata caused the disconnects. By librdkafka's log they continued without it: a node closes the connection after each batch with an unknown outcome, and must, because nothing else makes that client refresh.
+The short hold leaves three of them in 2 s instead of five.
 A topic error such as `LEADER_NOT_AVAILABLE` was rejected by reasoning: it makes groups rebalance, and a Java producer block.
 
 **Test.** `MetadataOutageTest`.

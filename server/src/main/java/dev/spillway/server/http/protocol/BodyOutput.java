@@ -1,12 +1,12 @@
 package dev.spillway.server.http.protocol;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,8 +40,8 @@ public final class BodyOutput {
   private boolean isBufferLarge;
 
   BodyOutput(Channel channel, Duration stallTimeout, Quota largeBuffers, boolean isChunked) {
- this.isChunked = isChunked;
- encoder = channel.pipeline().context(HttpResponseEncoder.class);
+    this.isChunked = isChunked;
+    encoder = channel.pipeline().context(HttpResponseEncoder.class);
     this.channel = channel;
     this.stallTimeout = stallTimeout;
     this.largeBuffers = largeBuffers;
@@ -79,8 +79,8 @@ public final class BodyOutput {
 
   /**
    * Sends all of {@code parts} without blocking, or nothing if they exceed a buffer or the socket
-   * has not taken all earlier output. It frames the chunk itself, because the encoder's three buffers
-   * and their gathering write cost a broadcast a sixth of its time.
+   * has not taken all earlier output. It frames the chunk itself, because the encoder's three
+   * buffers and their gathering write cost a broadcast a sixth of its time.
    */
   public boolean trySend(List<ByteBuffer> parts) {
     long byteCount = 0;
@@ -88,7 +88,7 @@ public final class BodyOutput {
       byteCount += part.remaining();
     }
     if (buffer != null
- || encoder == null
+        || encoder == null
         || !lastWrite.isSuccess()
         || !channel.isActive()
         || byteCount > BUFFER_BYTES
@@ -96,7 +96,8 @@ public final class BodyOutput {
       return false;
     }
     String chunkStart = isChunked ? Long.toHexString(byteCount) + CRLF : "";
-    ByteBuf content = channel.alloc().directBuffer((int) byteCount + chunkStart.length() + CRLF.length());
+    ByteBuf content =
+        channel.alloc().directBuffer((int) byteCount + chunkStart.length() + CRLF.length());
     content.writeCharSequence(chunkStart, StandardCharsets.US_ASCII);
     for (ByteBuffer part : parts) {
       content.writeBytes(part.array(), part.arrayOffset() + part.position(), part.remaining());

@@ -93,7 +93,8 @@ final class ResponseSender {
   /** Returns the failure, if any. */
   private static Optional<Exception> runWriter(
       Channel channel, ServerContext server, Response.BodyWriter writer, boolean isChunked) {
-    BodyOutput output = new BodyOutput(channel, server.limits.idleTimeout(), server.largeBuffers, isChunked);
+    BodyOutput output =
+        new BodyOutput(channel, server.limits.idleTimeout(), server.largeBuffers, isChunked);
     try {
       writer.writeBody(output);
       output.flush();

@@ -1,6 +1,5 @@
 package dev.spillway.server.http.results;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes windows of one view as JSON objects, page by page. While the client is not reading, only a
@@ -113,11 +113,12 @@ final class WindowWriter {
     if (catalog == checkedCatalog) {
       return this;
     }
-    WindowWriter writer = catalog
-        .findView(view.name())
-        .filter(current -> current != view && current.id() == view.id())
-        .map(current -> new WindowWriter(cache, current, RowQuery.parse(request, current)))
-        .orElse(this);
+    WindowWriter writer =
+        catalog
+            .findView(view.name())
+            .filter(current -> current != view && current.id() == view.id())
+            .map(current -> new WindowWriter(cache, current, RowQuery.parse(request, current)))
+            .orElse(this);
     writer.checkedCatalog = catalog;
     return writer;
   }

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the ApiVersions response to librdkafka while this node is not serving. Its Metadata
+ * Delays the ApiVersions response to librdkafka while this node is not serving. Its next
  * request would close the connection, and each such attempt doubles its reconnect backoff. Until
  * the response, it does not count the node as up, and so it still tries the others.
  */
@@ -19,6 +19,9 @@ public final class OutageHold {
 
   /** Until the others have replaced a cut-off node, each disconnect prompts a metadata refresh. */
   private static final Duration MIN_OUTAGE = Duration.ofSeconds(2);
+
+  /** Spaces those disconnects, so that the backoff stays below the time between them. */
+  private static final Duration EARLY_DELAY = Duration.ofMillis(700);
 
   private static final long CHECK_INTERVAL_MILLIS = 100;
 
@@ -57,22 +60,23 @@ public final class OutageHold {
   /** Completes when the response to {@code request} may be sent. */
   public CompletableFuture<?> awaitService(Request request) {
     var release = new CompletableFuture<Void>();
-    checkService(request, System.nanoTime() + MAX_DELAY.toNanos(), release);
+    checkService(request, System.nanoTime(), release);
     return release;
   }
 
-  private void checkService(Request request, long deadlineNanos, CompletableFuture<Void> release) {
-    if (!isLongOutage()
+  private void checkService(Request request, long startNanos, CompletableFuture<Void> release) {
+    Duration delay = isLongOutage() ? MAX_DELAY : EARLY_DELAY;
+    if (outageStartNanos.isEmpty()
         || !request.getSession().isLibrdkafka()
         || !request.getSession().isOpen()
-        || System.nanoTime() - deadlineNanos >= 0) {
+        || System.nanoTime() - startNanos >= delay.toNanos()) {
       release.complete(null);
     } else {
       var _ =
           request
               .getEventLoop()
               .schedule(
-                  () -> checkService(request, deadlineNanos, release),
+                  () -> checkService(request, startNanos, release),
                   CHECK_INTERVAL_MILLIS,
                   TimeUnit.MILLISECONDS);
     }
