@@ -231,8 +231,9 @@ class SignedTokenTest extends EndpointFixture {
 
   @Test
   void keyedStreamEndsAtTheExpiry() throws Exception {
-    String claims = "{'exp':%d,'views':['sales'],'keys':{'product':7}}";
-    String token = sign(claims.formatted(Instant.now().getEpochSecond() + 2));
+    long expirySeconds = Instant.now().getEpochSecond() + 2;
+    String token =
+        sign("{'exp':%d,'views':['sales'],'keys':{'product':7}}".formatted(expirySeconds));
     assertThat(sendGet(STREAM + "?access_token=" + token).body()).contains("expired");
   }
 

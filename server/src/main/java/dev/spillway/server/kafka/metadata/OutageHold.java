@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Delays the ApiVersions response to librdkafka while this node is not serving. Its next
- * request would close the connection, and each such attempt doubles its reconnect backoff. Until
- * the response, it does not count the node as up, and so it still tries the others.
+ * Delays the ApiVersions response to librdkafka while this node is not serving. Its next request
+ * would close the connection, and each such attempt doubles its reconnect backoff. Until the
+ * response, it does not count the node as up, and so it still tries the others.
  */
 public final class OutageHold {
   /** Below the default of api.version.request.timeout.ms, which is 10 s. */
