@@ -28,4 +28,4 @@ which also raised the median from which slow nodes are judged. A queue model of 
 
 A sample is now at most twice the time of the same chunk's other remote copy. Only copies at the same distance are compared, so that another zone's longer round trip is no reason to hedge.
 With `bin/simulate burst --shapes RAMP --machines BUSY --seeds 5`, the mean window fell from 145 to 97 ms, and the worst one from 293 to 241 in the median seed and from 809 to 323 in the worst.
-A node whose two successors are both slow still waits for them.
+A node whose two successors were both slow still waited for them, until writes [followed the queues](proportional-shares.md).

@@ -1,7 +1,7 @@
 # A slow node that flaps
 
 **Decision:** a node's step follows the lateness of a timer on a thread of its own (`StallMeter`), and late input costs one step per second (`NodeHealth`).
-Each relapse makes the recovery four times as long. [operations.md](../docs/operations.md#slow-and-returning-nodes) has the rule.
+Each relapse makes the recovery four times as long. [operations.md](../docs/operations.md#slow-and-returning-nodes) has the rule, whose limits [changed later](proportional-shares.md).
 
 ## Problem
 

@@ -42,6 +42,20 @@ That silence now counts twice. In `FailoverTest` the work of a stalled or cut-of
 
 Of equally connected successors, a leader now prefers the one whose timers are on time. That has no figure of its own.
 
+## Computing during the election
+
+On the reference cluster, a stalled leader's window took 504 ms and a killed one's 957. Their recomputed shards had 257 and 552 to 649 of that, for two reasons.
+
+- The shards began after the election, together with the input that it had held back. During the election the workers were idle. Now each node starts its shards of the leader's open units once the feed is 52 ms overdue (`LeaderMonitor`), and cancels them if that leader continues.
+- The failure made a slow node warm, and changed the substitute of every other slow node. The key groups that moved needed the failed node's *delivered* slices again, which is up to four times the work. Substitutes now stay, and under high load a node becomes warm only at the usual offset in a second.
+
+| | Before | After |
+|---|---|---|
+| `bin/simulate burst --shapes STALL_LEADER --machines QUIET --seeds 4`, the first change alone: median of the worst last contribution; last row | 175; 341 | 97; 223 |
+| Reference cluster, one run each, with [the other changes](proportional-shares.md): stalled; killed | 504; 957 | 418; 434 |
+
+What remains of a stall is the timeout of 150 ms, 90 for the election and the first commit, and 115 to 150 for the result's commit, which competes with the producers' backlog.
+
 ## A leader that loses packets
 
 With 3% loss the leader kept leading, also on separate machines, where windows took up to 312 ms. A quorum hides loss: two of four voters nearly always answer at once.
@@ -52,7 +66,7 @@ But a window needs the feed to reach every node.
 | Followers that find the leader silent for 150 ms | Five in 12 s on separate machines: too rare |
 | The peak round trip of the probes | Not built: one collection pause would look the same |
 | The host's retransmission counter | Not built: one subscriber on a bad link would depose every leader in turn |
-| **`TCP_INFO` of each consensus connection** | Chosen. Above 1% of retransmissions, a link's round trip counts 200 ms more. A lossy follower affects one link, and so no other voter's quorum |
+| **`TCP_INFO` of each consensus connection** | Chosen. Above 1% of retransmissions, a link's round trip counts 200 ms more. [Spurious ones](proportional-shares.md#problem) are left out. A lossy follower affects one link, and so no other voter's quorum |
 
 The simulated leader now hands over within 2 s, once: the worst window is 40 / 115 ms, and 77 after 2 s. The rule has no effect without Netty's epoll transport.
 

@@ -40,6 +40,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class Consensus implements PeerListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Consensus.class);
   private static final long TICK_MILLIS = 50;
   private static final long FLOOR_TIMEOUT_MILLIS = 5_000;
+  private static final long WARM_UP_DELAY_MILLIS = 5_000;
   private static final long BLOCKED_TIMEOUT_MILLIS = 10_000;
 
   private final LogConfig config;
@@ -73,6 +75,8 @@ public final class Consensus implements PeerListener {
 
   /** Whether the disk had Raft files at the start, but neither a readable log nor a cluster id. */
   private boolean isDiskDamaged;
+
+  private boolean isLeaderWarm;
 
   private volatile VoterStatus status;
   private volatile Optional<String> missingVotersReason = Optional.empty();
@@ -285,6 +289,9 @@ public final class Consensus implements PeerListener {
     hasVote =
         state instanceof Running running
             && running.replica().listVoters().contains(running.replica().getId());
+    if (hasVote && state instanceof Running running) {
+      warmUpLeaderIfDue(running);
+    }
     if (!status.isDiskWritable()) {
       probeDisk();
     }
@@ -424,17 +431,23 @@ public final class Consensus implements PeerListener {
 
   private void startLeader(RaftReplica elected) {
     if (state instanceof Running running && elected.equals(running.replica())) {
-      SequencerLeader leader =
-          new SequencerLeader(
-              config,
-              environment,
-              network.getClusterId(),
-              peers,
-              elected,
-              exitedIncarnationByNodeId::containsValue,
-              identities::mayRegister);
+      SequencerLeader leader = createLeader(elected, exitedIncarnationByNodeId::containsValue);
       state = running.withLeader(leader);
       leader.start(earlyHeartbeats.takeHeartbeats(elected.getTerm()));
+    }
+  }
+
+  private SequencerLeader createLeader(RaftReplica replica, IntPredicate hasExited) {
+    return new SequencerLeader(
+        config, environment, network.getClusterId(), peers, replica, hasExited, identities::mayRegister);
+  }
+
+  /** This blocks the loop for tens of milliseconds, so the voters take turns. */
+  private void warmUpLeaderIfDue(Running running) {
+    long dueMillis = running.startMillis() + WARM_UP_DELAY_MILLIS + 500L * (config.nodeId() % 10);
+    if (!isLeaderWarm && lastTickMillis >= dueMillis && running.replica().hasLeader()) {
+      isLeaderWarm = true;
+      createLeader(running.replica(), _ -> false).warmUp();
     }
   }
 

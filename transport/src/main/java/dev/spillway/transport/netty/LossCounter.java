@@ -9,7 +9,7 @@ import java.nio.ByteOrder;
 /**
  * Counts the lost segments of one TCP connection: its retransmissions, less those that the receiver
  * has reported as duplicates. A receiver that only lacks CPU time causes many of the latter. See
- * journal/flapping-nodes.md.
+ * journal/proportional-shares.md.
  */
 final class LossCounter {
   // From linux/tcp.h. Netty's EpollTcpInfo ends before tcpi_dsack_dups.

@@ -73,7 +73,7 @@ final class EntryFeed {
     nodeIds.forEach(nodeId -> send(nodeId, status));
   }
 
-  private ByteBuffer encodeStatus() {
+  ByteBuffer encodeStatus() {
     return encode(List.of());
   }
 

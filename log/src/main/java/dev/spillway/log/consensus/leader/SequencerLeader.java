@@ -7,6 +7,7 @@ import dev.spillway.log.consensus.health.NodeSessions;
 import dev.spillway.log.consensus.identity.PeerDirectory;
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
 import dev.spillway.log.consensus.message.ConsensusMessage.Registration;
+import dev.spillway.log.consensus.raft.MicroRaftInternals;
 import dev.spillway.log.consensus.raft.RaftReplica;
 import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.Command;
@@ -15,6 +16,7 @@ import dev.spillway.log.state.Member;
 import dev.spillway.log.state.Membership;
 import dev.spillway.log.state.NodeAddresses;
 import dev.spillway.log.state.Proposal;
+import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,6 +108,23 @@ public final class SequencerLeader {
     superviseMembers();
     appender.appendIfDue();
     scheduleTick();
+  }
+
+  /**
+   * Runs the decisions of a tick and discards them, on an instance that is never started. That
+   * links about 100 classes and lambdas, which would otherwise delay this node's first commit as a
+   * leader. See journal/leadership.md.
+   */
+  public void warmUp() {
+    SequencerState state = replica.getState();
+    var _ = MicroRaftInternals.loadElectionClasses();
+    var _ = handover.update(0);
+    var _ = health.update(state, state.getTimeMillis(), 0);
+    var _ = feed.encodeStatus();
+    var _ = sessions.getClockOffsetMillis(1, OptionalLong.empty());
+    var _ = sessions.isClockDisputed(0, 1, OptionalLong.empty());
+    var _ = new SequencerEntry(0, List.of()).encode();
+    superviseMembers();
   }
 
   public void onHeartbeat(int nodeId, Heartbeat heartbeat) {
