@@ -54,7 +54,11 @@ On the reference cluster, a stalled leader's window took 504 ms and a killed one
 | `bin/simulate burst --shapes STALL_LEADER --machines QUIET --seeds 4`, the first change alone: median of the worst last contribution; last row | 175; 341 | 97; 223 |
 | Reference cluster, one run each, with [the other changes](proportional-shares.md): stalled; killed | 504; 957 | 418; 434 |
 
-What remains of a stall is the timeout of 150 ms, 90 for the election and the first commit, and 115 to 150 for the result's commit, which competes with the producers' backlog.
+That stall then had the timeout of 150 ms, 90 for the election and the first commit, and 150 for the result's commit, which competes with the producers' backlog.
+
+Those 90 were cold code: a node's first election loaded 250 classes and lambdas. Each voter now runs a leader's decisions once, 5 to 10 s after its start, and discards them.
+With three nodes on a busy machine, in turn, the time from the timeout to the first commit was 107 / 50 / 88 ms instead of 346 / 149 / 130, and the window 352 / 254 / 262 instead of 759 / 322 / 314.
+MicroRaft's own lambdas and the first fetch of a subscriber are still cold.
 
 ## A leader that loses packets
 

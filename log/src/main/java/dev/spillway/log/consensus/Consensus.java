@@ -439,7 +439,13 @@ public final class Consensus implements PeerListener {
 
   private SequencerLeader createLeader(RaftReplica replica, IntPredicate hasExited) {
     return new SequencerLeader(
-        config, environment, network.getClusterId(), peers, replica, hasExited, identities::mayRegister);
+        config,
+        environment,
+        network.getClusterId(),
+        peers,
+        replica,
+        hasExited,
+        identities::mayRegister);
   }
 
   /** This blocks the loop for tens of milliseconds, so the voters take turns. */

@@ -104,7 +104,7 @@ public final class NodeHealth {
     }
     boolean isSlow = lacksCapacity || isRoundTripLong;
     maxStep = isSlow ? Math.clamp(limit, 0, maxStep) : Member.WARM_STEP;
-    healthyMillis = isSlow ? 0 : healthyMillis + elapsedMillis;
+    healthyMillis = isSlow || step == Member.SILENT_STEP ? 0 : healthyMillis + elapsedMillis;
     long stallPercent = isRoundTripLong ? 100 : sample.stallPercent();
     peakStallPercent =
         Math.max(

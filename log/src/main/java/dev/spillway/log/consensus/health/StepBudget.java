@@ -10,7 +10,8 @@ import java.util.stream.IntStream;
  * nodes must add up to a minimum. Each missing step goes to the node that it saturates least.
  *
  * <p>For example, eight nodes need 30 steps. If three of them stall equally and ask for step 0, two
- * of them get the steps 3 and 2, where sparing two would leave the third with more work than ever. See journal/proportional-shares.md.
+ * of them get the steps 3 and 2, where sparing two would leave the third with more work than ever.
+ * See journal/proportional-shares.md.
  */
 public final class StepBudget {
   /** A node without work uses as much CPU time as this many steps add. */

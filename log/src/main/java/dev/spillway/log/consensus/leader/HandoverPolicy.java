@@ -67,7 +67,10 @@ final class HandoverPolicy {
 
     // A node that the leader does not reach cannot serve.
     int ownCount = probes.getOwnReachableCount();
-    List<VoterId> candidates = others.stream().filter(id -> !isTerminating(id.nodeId())).toList();
+    List<VoterId> candidates =
+        others.stream()
+            .filter(id -> probes.isReachable(id) && !isTerminating(id.nodeId()))
+            .toList();
     int bestCount = candidates.stream().mapToInt(probes::getReachableCount).max().orElse(0);
     List<VoterId> successors =
         candidates.stream().filter(id -> probes.getReachableCount(id) == bestCount).toList();

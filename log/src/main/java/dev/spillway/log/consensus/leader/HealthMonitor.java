@@ -25,7 +25,8 @@ import java.util.Optional;
 /**
  * Decides on the leader which nodes are healthy, and so each one's {@link Member#rampStep}. A node
  * that is silent or terminating loses its work at once, and a slow one as much as its {@link
- * NodeHealth} requires. One that has recovered gets it back in steps. The {@link StepBudget} limits what all of them lose together. See journal/leadership.md.
+ * NodeHealth} requires. One that has recovered gets it back in steps. The {@link StepBudget} limits
+ * what all of them lose together. See journal/leadership.md.
  */
 final class HealthMonitor {
   /** The time between the steps of a node whose JVM is cold. Others get one step per second. */

@@ -23,8 +23,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -118,7 +118,7 @@ public final class SequencerLeader {
   public void warmUp() {
     SequencerState state = replica.getState();
     var _ = MicroRaftInternals.loadElectionClasses();
-    var _ = handover.update(0);
+    var _ = handover.update(0, health.isLeaderSlow(state.getMembership()));
     var _ = health.update(state, state.getTimeMillis(), 0);
     var _ = feed.encodeStatus();
     var _ = sessions.getClockOffsetMillis(1, OptionalLong.empty());

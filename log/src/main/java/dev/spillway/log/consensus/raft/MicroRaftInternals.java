@@ -1,37 +1,53 @@
 package dev.spillway.log.consensus.raft;
 
 import dev.spillway.log.consensus.store.VoterId;
-import io.microraft.impl.handler.PreVoteRequestHandler;
-import io.microraft.model.impl.message.DefaultPreVoteResponseOrBuilder;
-import io.microraft.impl.handler.AbstractResponseHandler;
-import io.microraft.impl.handler.PreVoteResponseHandler;
-import io.microraft.model.impl.message.DefaultVoteRequestOrBuilder;
-import io.microraft.impl.task.LeaderElectionTimeoutTask;
-import io.microraft.model.impl.message.DefaultVoteResponseOrBuilder;
-import io.microraft.impl.handler.VoteResponseHandler;
-import io.microraft.impl.state.LeaderState;
-import io.microraft.impl.state.QueryState;
-import io.microraft.impl.handler.AppendEntriesSuccessResponseHandler;
-import io.microraft.impl.task.ReplicateTask;
-import java.util.List;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
 import io.microraft.impl.RaftNodeImpl;
+import io.microraft.impl.handler.AbstractResponseHandler;
+import io.microraft.impl.handler.AppendEntriesSuccessResponseHandler;
+import io.microraft.impl.handler.PreVoteRequestHandler;
+import io.microraft.impl.handler.PreVoteResponseHandler;
+import io.microraft.impl.handler.VoteResponseHandler;
 import io.microraft.impl.state.FollowerState;
+import io.microraft.impl.state.LeaderState;
+import io.microraft.impl.state.QueryState;
 import io.microraft.impl.state.RaftState;
 import io.microraft.impl.task.FlushTask;
 import io.microraft.impl.task.LeaderElectionTask;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.microraft.impl.task.ReplicateTask;
+import io.microraft.model.impl.message.DefaultPreVoteResponseOrBuilder;
+import io.microraft.model.impl.message.DefaultVoteRequestOrBuilder;
+import io.microraft.model.impl.message.DefaultVoteResponseOrBuilder;
 import io.microraft.model.log.BaseLogEntry;
 import io.microraft.model.message.RaftMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The operations that MicroRaft's API lacks. Review each of them when its version changes. */
 public final class MicroRaftInternals {
   private MicroRaftInternals() {}
 
-  /** Loads and returns the classes that only an election needs, so that it does not wait for them. */
+  /**
+   * Loads and returns the classes that only an election needs, so that it does not wait for them.
+   */
   public static List<Class<?>> loadElectionClasses() {
-    return List.of(PreVoteRequestHandler.class, DefaultPreVoteResponseOrBuilder.class, AbstractResponseHandler.class, PreVoteResponseHandler.class, LeaderElectionTask.class, DefaultVoteRequestOrBuilder.class, LeaderElectionTimeoutTask.class, DefaultVoteResponseOrBuilder.class, VoteResponseHandler.class, LeaderState.class, QueryState.class, FollowerState.class, AppendEntriesSuccessResponseHandler.class, ReplicateTask.class);
+    return List.of(
+        PreVoteRequestHandler.class,
+        DefaultPreVoteResponseOrBuilder.class,
+        AbstractResponseHandler.class,
+        PreVoteResponseHandler.class,
+        LeaderElectionTask.class,
+        DefaultVoteRequestOrBuilder.class,
+        LeaderElectionTimeoutTask.class,
+        DefaultVoteResponseOrBuilder.class,
+        VoteResponseHandler.class,
+        LeaderState.class,
+        QueryState.class,
+        FollowerState.class,
+        AppendEntriesSuccessResponseHandler.class,
+        ReplicateTask.class);
   }
 
   /** Has a follower drop its leader and ask for pre-votes before its next periodic check. */

@@ -99,6 +99,10 @@ public final class VoterProbes {
         2 * lossyCount > others.size() ? MAX_LOSSY_ROUND_TRIP_MILLIS : MAX_ROUND_TRIP_MILLIS);
   }
 
+  public boolean isReachable(VoterId id) {
+    return getRoundTripMillis(id) <= MAX_ROUND_TRIP_MILLIS;
+  }
+
   private int countVotersWithin(long roundTripMillis) {
     return (int)
         replica.listOtherVoters().stream()
