@@ -251,6 +251,7 @@ public final class Router implements JobRunner {
             measureLocalCores(nowNanos),
             readyWorkerCount,
             pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
+            plans.getPlans().stream().allMatch(dispatcher.assignments::canBorrow),
             pool.getWorkerUtilization(),
             fleet.isReshaped());
     Scaler.Target target = scaler.computeTarget(load, nowNanos);

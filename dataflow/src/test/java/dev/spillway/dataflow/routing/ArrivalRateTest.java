@@ -13,6 +13,17 @@ class ArrivalRateTest {
   private long recordCount;
 
   @Test
+  void measuresInputThatArrivesInPulsesAtItsFullRate() {
+    ArrivalRate pulsed = new ArrivalRate(0, 0);
+    for (int sample = 1; sample <= 1_000; sample++) {
+      pulsed.update(sample * ArrivalRate.SAMPLE_NANOS, 500L * (sample / 5));
+      if (sample > 150) {
+        assertThat(pulsed.getMeanRate(2_000)).isBetween(4_500.0, 5_500.0);
+      }
+    }
+  }
+
+  @Test
   void detectsAStepAfterThreeSamples() {
     addSamples(200, NORMAL_COUNT);
     addSamples(2, 10 * NORMAL_COUNT);

@@ -130,11 +130,28 @@ public final class ArrivalRate {
     } else {
       deficit = (deficit - repaidCount) * DEFICIT_DECAY;
     }
+    fillStalledSamples(repaidCount, expectedCount);
     newestIndex = (newestIndex + 1) % SAMPLE_COUNT;
     recordCounts[newestIndex] = recordCount - repaidCount;
     if (--samplesUntilBaseline <= 0) {
       samplesUntilBaseline = SAMPLES_PER_BUCKET;
       updateBaseline();
+    }
+  }
+
+  /**
+   * Counts {@code repaidCount} records in the latest samples that a stall has left empty. Without
+   * that, input that always arrives in pulses would be measured as a fraction of its rate.
+   */
+  private void fillStalledSamples(double repaidCount, double expectedCount) {
+    double remainingCount = repaidCount;
+    for (int age = 0; age < SAMPLE_COUNT && remainingCount > 0; age++) {
+      int index = Math.floorMod(newestIndex - age, SAMPLE_COUNT);
+      if (recordCounts[index] < STALL_SHARE * expectedCount) {
+        double count = Math.min(remainingCount, STALL_MARGIN * expectedCount - recordCounts[index]);
+        recordCounts[index] += count;
+        remainingCount -= count;
+      }
     }
   }
 

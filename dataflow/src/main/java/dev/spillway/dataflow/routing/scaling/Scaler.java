@@ -58,6 +58,7 @@ public final class Scaler {
    * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
    * @param readyWorkerCount its own workers that take tasks now
    * @param borrowableWorkerCount the other routers' workers that it can ask
+   * @param canBorrow whether such workers may run all of its plans
    * @param workerUtilization the share of their time that its own workers spend on tasks
    * @param isReshaped whether its own workers are connected or starting
    */
@@ -68,6 +69,7 @@ public final class Scaler {
       double localCores,
       int readyWorkerCount,
       int borrowableWorkerCount,
+      boolean canBorrow,
       double workerUtilization,
       boolean isReshaped) {}
 
@@ -125,7 +127,9 @@ public final class Scaler {
       double drainCores = computeDrainCores(load, limitCores - Math.min(cores, currentCores));
       // The part of the cluster's workers that this router cannot borrow.
       double unreachableShare =
-          Math.max(0, 1 - (double) ExecutorRole.MAX_ROUTERS_PER_WORKER / load.nodeCount());
+          load.canBorrow()
+              ? Math.max(0, 1 - (double) ExecutorRole.MAX_ROUTERS_PER_WORKER / load.nodeCount())
+              : 1;
       double excessCores = Math.max(0, ownCores - cores) * unreachableShare;
       // A backlog at most doubles the workers.
       double ownCount =
