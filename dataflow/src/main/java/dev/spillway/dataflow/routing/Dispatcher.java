@@ -365,7 +365,10 @@ final class Dispatcher {
         RemoteExecutor executor =
             selector.selectExecutor(task, !isEarlierJobWaiting, cluster.getTimeMillis(), nowNanos);
         if (executor != null) {
-          int pieceCount = executor.hasRunTask() ? 1 : TaskSizing.getColdPieceCount(task);
+          int pieceCount =
+              executor.hasRunTask() || task.tracker.plan.hasUrgentBacklog()
+                  ? 1
+                  : TaskSizing.getColdPieceCount(task);
           if (executor.isCold() && pieceCount > 1) {
             split(task, pieceCount);
             task = task.tracker.queuedTasks.removeFirst();

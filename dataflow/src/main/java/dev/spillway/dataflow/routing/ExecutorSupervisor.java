@@ -38,9 +38,6 @@ final class ExecutorSupervisor {
   /** While no input is waiting, the plans share a longer warm-up. A starting node waits for it. */
   private static final int IDLE_WARM_UP_FACTOR = 20;
 
-  /** With more backlog, a worker warms up on real tasks: they are late in either case. */
-  private static final long URGENT_BACKLOG_NANOS = 300 * MILLISECOND;
-
   private static final double SLOWDOWN_MEMORY_SECONDS = 2;
 
   private final RouterConfig config;
@@ -153,7 +150,8 @@ final class ExecutorSupervisor {
 
   /** With {@code wasLoading} the warm-up is short, or a series of new plans would outpace it. */
   private int getWarmUpMillis(RemoteExecutor executor, RoutedPlan plan, boolean wasLoading) {
-    boolean isNeededNow = !executor.isResident && plans.getBacklogNanos() > URGENT_BACKLOG_NANOS;
+    boolean isNeededNow =
+        !executor.isResident && plans.getBacklogNanos() > RoutedPlan.URGENT_BACKLOG_NANOS;
     // A resident executor measures each new plan, for the scaler and the first tasks.
     boolean isWarm =
         executor.isResident ? executor.hasRunTask() && plan.isMeasured() : !executor.isCold();

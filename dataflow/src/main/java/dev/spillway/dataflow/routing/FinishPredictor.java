@@ -49,14 +49,21 @@ final class FinishPredictor {
    * Learns from the result of {@code attempt}.
    *
    * @param elapsedNanos its duration on the executor
-   * @param weight the share of the slowdown that this sample replaces
+   * @param riseWeight the share of the slowdown that a higher sample replaces
+   * @param fallWeight the same for a lower sample
    */
   void recordResult(
-      Attempt attempt, long elapsedNanos, double weight, double maxSlowdown, long nowNanos) {
+      Attempt attempt,
+      long elapsedNanos,
+      double riseWeight,
+      double fallWeight,
+      double maxSlowdown,
+      long nowNanos) {
     double sample =
         (double) (elapsedNanos + TASK_OVERHEAD_NANOS)
             / (attempt.expectedNanos + TASK_OVERHEAD_NANOS);
-    slowdown += weight * (Math.min(maxSlowdown, sample) - slowdown);
+    slowdown +=
+        (sample > slowdown ? riseWeight : fallWeight) * (Math.min(maxSlowdown, sample) - slowdown);
     lastFinishNanos = nowNanos - roundTrip.getNanos();
   }
 

@@ -181,7 +181,10 @@ final class RemoteExecutor {
   /** Requires {@link #canRun}. */
   boolean hasCredit(RoutedPlan plan, long nowNanos) {
     return attempts.isEmpty()
-        || (attempts.size() < CREDIT_COUNT && hasRunTask() && !isLate(nowNanos) && !plan.isSlow());
+        || (attempts.size() < CREDIT_COUNT
+            && (hasRunTask() || (!isResident && plan.hasUrgentBacklog()))
+            && !isLate(nowNanos)
+            && !plan.isSlow());
   }
 
   /** Returns whether the group of any attempt matches {@code filter}. */
@@ -363,6 +366,8 @@ final class RemoteExecutor {
         attempt,
         result.times().elapsedNanos(),
         isCold() ? 0.5 : SLOWDOWN_SAMPLE_WEIGHT,
+        // A cold worker only gets faster, so its earlier samples are out of date.
+        isCold() ? 1 : SLOWDOWN_SAMPLE_WEIGHT,
         MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
         nowNanos);
     taskCpuNanos += result.times().costNanos();

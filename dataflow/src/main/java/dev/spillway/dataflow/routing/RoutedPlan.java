@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A plan with its measured cost and its current use on this node. */
 final class RoutedPlan {
+  /**
+   * With more backlog, a new worker gets full tasks at once, without a warm-up or a timed first
+   * piece. They are late in either case, and a saturated router cannot afford the round trips.
+   */
+  static final long URGENT_BACKLOG_NANOS = 300 * MILLISECOND;
+
   /** The time constant of the recent input and service. */
   static final double INPUT_MEMORY_SECONDS = 0.5;
 
@@ -242,5 +248,9 @@ final class RoutedPlan {
 
   boolean isWarmUpSafe() {
     return warmUpFailureCount < MAX_WARM_UP_FAILURE_COUNT;
+  }
+
+  boolean hasUrgentBacklog() {
+    return estimateNanos(backlogRecordCount) > URGENT_BACKLOG_NANOS;
   }
 }

@@ -284,11 +284,13 @@ public final class Router implements JobRunner {
     double sharedCount =
         (double) (load.readyWorkerCount() + load.borrowableWorkerCount())
             / Math.min(load.nodeCount(), ExecutorRole.MAX_ROUTERS_PER_WORKER);
-    // Cold workers count with their speed relative to the resident executors.
+    // Cold workers count with their speed relative to the resident executors. In a backlog they
+    // count in full, because they are warm after one task, if the node has the CPU to feed them.
     double residentSlowdown = pool.getMeanSlowdown(ExecutorRole.RESIDENT);
     double ownCores = 0;
     for (RemoteExecutor worker : pool.getUsableExecutors(ExecutorRole.OWNED, nowNanos)) {
-      ownCores += Math.min(1, residentSlowdown / worker.getSlowdown());
+      boolean isStarting = worker.isCold() && load.backlogNanos() > RoutedPlan.URGENT_BACKLOG_NANOS;
+      ownCores += isStarting ? 1 : Math.min(1, residentSlowdown / worker.getSlowdown());
     }
     double workerCores =
         Math.min(
