@@ -4,6 +4,7 @@ import dev.spillway.worker.protocol.ExitCodes;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Makes the signals that request an exit halt this process with {@link ExitCodes#SESSION_ENDED}.
@@ -15,12 +16,20 @@ import java.util.List;
 final class ExitSignals {
   private static final List<String> SIGNAL_NAMES = List.of("ABRT", "TERM", "INT", "HUP");
 
+  private static final AtomicBoolean HAS_INSTALLER = new AtomicBoolean();
   private static boolean isInstalled;
   private static volatile boolean hasReceivedSignal;
 
   private ExitSignals() {}
 
-  /** Idempotent. The first call generates a class, which takes tens of milliseconds. */
+  /** Idempotent. It generates a class, for which a starting worker must not wait. */
+  static void startInstallation() {
+    if (!HAS_INSTALLER.getAndSet(true)) {
+      Thread.ofPlatform().daemon().name("signal-installer").start(ExitSignals::installHandlers);
+    }
+  }
+
+  /** Idempotent. Returns when the handlers are installed. */
   static synchronized void installHandlers() {
     if (isInstalled) {
       return;

@@ -10,10 +10,10 @@ import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,12 @@ final class SharedWorker {
    */
   private static final long IDLE_BEFORE_LENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * It dials none for this long after its first plan. At the onset of a burst it is idle because
+   * its owner lacks CPU time, and so do the borrowers. See journal/worker-threads.md.
+   */
+  private static final long AGE_BEFORE_LENDING_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
   private final long workerId;
   private final NodeSelector selector;
   private final NodeDialer dialer;
@@ -42,10 +48,13 @@ final class SharedWorker {
   private final Set<BlockingConnection> sockets = ConcurrentHashMap.newKeySet();
   private final WorkerLease lease = new WorkerLease();
 
-  /** Bounded by the routers' credits. */
-  private final BlockingQueue<Delivery> inbox = new LinkedBlockingQueue<>();
+  private final WorkerInbox<Delivery> inbox = new WorkerInbox<>();
+
+  /** Has one permit for each entry of the inbox, which is its own lock. */
+  private final Semaphore deliveries = new Semaphore(0);
 
   private volatile boolean isStopped;
+  private long lendingStartNanos;
   private boolean hasPlan;
   private boolean hasBorrowerThreads;
 
@@ -67,14 +76,27 @@ final class SharedWorker {
     selector = new NodeSelector(workerId, nodes);
   }
 
-  /** Returns when the worker has ended. The result is false if user code has failed. */
-  boolean run() throws InterruptedException {
+  /**
+   * Returns when the worker has ended. The result is false if user code has failed.
+   *
+   * @param warmUpMessages see {@link WarmUp}
+   */
+  boolean run(List<RouterMessage> warmUpMessages) throws InterruptedException {
     Watchdog watchdog = new Watchdog(dialer, nodes, sharedProcess, /* isTraining= */ false);
     startReader(watchdog, ExecutorRole.OWNED);
     watchdog.start();
     try {
+      WarmUp warmUp = new WarmUp(warmUpMessages, watchdog);
       while (true) {
+        while (warmUp.hasStep() && deliveries.availablePermits() == 0) {
+          if (!warmUp.runStep()) {
+            return false;
+          }
+        }
         Delivery delivery = takeDelivery(watchdog);
+        if (delivery.message() instanceof RouterMessage.RunTask) {
+          warmUp.stop();
+        }
         WorkerSession session = delivery.session();
         if (session == null || isStopped) {
           return true;
@@ -83,7 +105,10 @@ final class SharedWorker {
         if (session.isFinished()) {
           return delivery.message() instanceof RouterMessage.Retire;
         }
-        hasPlan |= session.hasPlan();
+        if (!hasPlan && session.hasPlan()) {
+          hasPlan = true;
+          lendingStartNanos = System.nanoTime() + AGE_BEFORE_LENDING_NANOS;
+        }
       }
     } finally {
       watchdog.stop();
@@ -102,7 +127,7 @@ final class SharedWorker {
     for (BlockingConnection socket : sockets) {
       socket.close();
     }
-    inbox.add(new Delivery(null, new RouterMessage.Retire(), 0));
+    addDelivery(new Delivery(null, new RouterMessage.Retire(), 0));
   }
 
   /** One lambda serves both roles, because the AOT cache holds only those that training has run. */
@@ -120,19 +145,30 @@ final class SharedWorker {
             });
   }
 
+  private void addDelivery(Delivery delivery) {
+    synchronized (inbox) {
+      inbox.add(Objects.requireNonNullElse(delivery.session(), this), delivery.message(), delivery);
+    }
+    deliveries.release();
+  }
+
   private Delivery takeDelivery(Watchdog watchdog) throws InterruptedException {
-    Delivery delivery = inbox.poll();
-    if (delivery == null && hasPlan && !hasBorrowerThreads) {
-      delivery = inbox.poll(IDLE_BEFORE_LENDING_NANOS, NANOSECONDS);
-      if (delivery == null) {
+    boolean hasDelivery = deliveries.tryAcquire();
+    if (!hasDelivery && hasPlan && !hasBorrowerThreads) {
+      long idleNanos = Math.max(IDLE_BEFORE_LENDING_NANOS, lendingStartNanos - System.nanoTime());
+      hasDelivery = deliveries.tryAcquire(idleNanos, NANOSECONDS);
+      if (!hasDelivery) {
         startBorrowerThreads(watchdog);
       }
     }
-    while (delivery == null) {
+    while (!hasDelivery) {
       long timeoutNanos = lease.reassign(System.nanoTime());
-      delivery = timeoutNanos == 0 ? inbox.take() : inbox.poll(timeoutNanos, NANOSECONDS);
+      hasDelivery =
+          deliveries.tryAcquire(timeoutNanos == 0 ? Long.MAX_VALUE : timeoutNanos, NANOSECONDS);
     }
-    return delivery;
+    synchronized (inbox) {
+      return Objects.requireNonNull(inbox.poll());
+    }
   }
 
   private void startBorrowerThreads(Watchdog watchdog) {
@@ -150,7 +186,7 @@ final class SharedWorker {
       }
     } finally {
       // The messages that have arrived are still handled.
-      inbox.add(new Delivery(null, new RouterMessage.Retire(), 0));
+      addDelivery(new Delivery(null, new RouterMessage.Retire(), 0));
     }
   }
 
@@ -200,7 +236,7 @@ final class SharedWorker {
       RouterMessage message = RouterMessage.decode(bytes);
       long arrivalNanos = System.nanoTime();
       lease.recordArrival(router, message, arrivalNanos);
-      inbox.add(new Delivery(session, message, arrivalNanos));
+      addDelivery(new Delivery(session, message, arrivalNanos));
       // A retired worker must not dial another owner.
       if (message instanceof RouterMessage.Retire) {
         selector.setLiveNodes(List.of());

@@ -40,7 +40,8 @@ public final class StandaloneWorker {
       System.setProperty(JarCache.DIRECTORY_PROPERTY, directory.toString());
     }
     var _ =
-        new SharedWorker(credential.getWorkerId(), new NodeDialer(credential), nodes, null).run();
+        new SharedWorker(credential.getWorkerId(), new NodeDialer(credential), nodes, null)
+            .run(List.of());
     // User code may have started threads that would keep the process alive.
     System.exit(0);
   }

@@ -3,21 +3,15 @@ package dev.spillway.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.codec.WireReader;
-import dev.spillway.engine.SyntheticInput;
-import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.transport.Connection;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.worker.jar.SharedProcess;
-import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.ProcessControl;
 import dev.spillway.worker.protocol.RouterMessage;
-import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,11 +22,10 @@ import org.jspecify.annotations.Nullable;
  * Runs the deployed plans on synthetic input, so that the AOT cache holds the classes and method
  * profiles that a worker needs, those of the UDFs included.
  */
-public final class TrainingRun implements Connection {
+public final class TrainingRun {
   private static final int TOTAL_WARM_UP_MILLIS = 400;
   private static final int TASK_COUNT = 20;
   private static final int TASK_RECORD_COUNT = 500;
-  private static final int TASK_TIMEOUT_MILLIS = 10_000;
 
   private TrainingRun() {}
 
@@ -49,7 +42,8 @@ public final class TrainingRun implements Connection {
         new SharedProcess(
             (reason, isPermanent) -> conflict.compareAndSet(null, isPermanent ? reason : null));
     // With no node to dial, a worker loads its classes and returns.
-    byte[] command = (ProcessControl.START + " " + credential).getBytes(UTF_8);
+    byte[] command =
+        (ProcessControl.WARM_UP + "\n" + ProcessControl.START + " " + credential).getBytes(UTF_8);
     new WorkerGroup(1, sharedProcess, System.out).run(new ByteArrayInputStream(command));
     try (BlockingConnection socket = dialer.connect(node)) {
       socket.setReceiveTimeout(SharedWorker.ROUTER_TIMEOUT_MILLIS);
@@ -58,19 +52,20 @@ public final class TrainingRun implements Connection {
     StandaloneWorker.train(dialer.credential());
     Watchdog watchdog = new Watchdog(dialer, List.of(node), sharedProcess, /* isTraining= */ true);
     watchdog.start();
-    runPlans(planFile, watchdog);
+    if (!runPlans(planFile, watchdog)) {
+      conflict.set("synthetic input ends a worker");
+    }
     String reason = conflict.get();
     if (reason != null) {
       Files.writeString(getConflictFile(planFile), reason);
     }
   }
 
-  private static void runPlans(Path planFile, Watchdog watchdog) throws IOException {
+  /** Returns false if user code has failed. */
+  private static boolean runPlans(Path planFile, Watchdog watchdog) throws IOException {
     List<TablePlan> plans =
         new WireReader(Files.readAllBytes(planFile)).readList(TablePlan::readFrom);
-    WorkerSession session =
-        watchdog.createSession(
-            new Hello(0, ExecutorRole.OWNED), new WorkerLease(), new TrainingRun());
+    WorkerSession session = watchdog.createSyntheticSession();
     session.start();
     for (TablePlan plan : plans) {
       deliver(
@@ -78,21 +73,13 @@ public final class TrainingRun implements Connection {
           session,
           new RouterMessage.LoadPlan(0, TOTAL_WARM_UP_MILLIS / plans.size(), plan));
       for (int taskId = 0; taskId < TASK_COUNT; taskId++) {
-        var ranges = SyntheticInput.generate(plan, TASK_RECORD_COUNT, taskId);
-        deliver(
-            watchdog,
-            session,
-            new RouterMessage.RunTask(
-                taskId,
-                0,
-                TASK_TIMEOUT_MILLIS,
-                false,
-                TaskLimits.MAX_ORDINARY_PARTIAL_BYTES,
-                ranges));
+        deliver(watchdog, session, WarmUp.createTask(plan, taskId, TASK_RECORD_COUNT));
       }
     }
     deliver(watchdog, session, new RouterMessage.Heartbeat());
+    boolean hasFailed = session.isFinished();
     deliver(watchdog, session, new RouterMessage.Retire());
+    return !hasFailed;
   }
 
   private static void deliver(Watchdog watchdog, WorkerSession session, RouterMessage message) {
@@ -101,10 +88,4 @@ public final class TrainingRun implements Connection {
         RouterMessage.decode(MessageParts.concatenate(message.encode())),
         System.nanoTime());
   }
-
-  @Override
-  public void send(ByteBuffer... parts) {}
-
-  @Override
-  public void close() {}
 }

@@ -12,6 +12,7 @@ import dev.spillway.worker.jar.JarDownloader;
 import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.jar.UdfFailures;
 import dev.spillway.worker.jar.UdfInitializers;
+import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage;
@@ -22,6 +23,7 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,7 @@ final class Watchdog implements TaskClock {
 
   private volatile @Nullable WorkerSession session;
   private volatile boolean isStopped;
+  private @Nullable WorkerSession syntheticSession;
 
   /** Loads at the first use, which a worker overlaps with its handshake. */
   private static final class Threads {
@@ -74,9 +77,7 @@ final class Watchdog implements TaskClock {
     JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
     udfs =
         new ExecutorUdfLoader(
-            new JarDownloader(cache, nodes, dialer),
-            () -> !isTraining && isRunningTask(),
-            sharedProcess);
+            new JarDownloader(cache, nodes, dialer), this::isRunningRealTask, sharedProcess);
   }
 
   /** Starts to watch the thread that created this object. */
@@ -104,12 +105,19 @@ final class Watchdog implements TaskClock {
         router);
   }
 
+  /** Creates the session for synthetic input, whose failures are not logged. */
+  WorkerSession createSyntheticSession() {
+    syntheticSession =
+        createSession(
+            new WorkerMessage.Hello(0, ExecutorRole.OWNED), new WorkerLease(), WarmUp.NO_ROUTER);
+    return syntheticSession;
+  }
+
   /** Passes {@code message} to {@code receiver} on the watched thread. */
   void deliverMessage(WorkerSession receiver, RouterMessage message, long arrivalNanos) {
     session = receiver;
     if (message instanceof RouterMessage.LoadPlan request && request.plan().callsUdf()) {
-      // A starting worker must not wait for this.
-      Thread.ofPlatform().daemon().name("signal-installer").start(ExitSignals::installHandlers);
+      ExitSignals.startInstallation();
     }
     SuspectMonitor monitor =
         message instanceof RouterMessage.RunTask task && WorkerSession.isSuspect(task)
@@ -231,10 +239,10 @@ final class Watchdog implements TaskClock {
     }
   }
 
-  private boolean isRunningTask() {
+  private boolean isRunningRealTask() {
     WorkerSession current = session;
     Evaluation evaluation = current == null ? null : current.getEvaluation();
-    return evaluation != null && evaluation.isTask();
+    return evaluation != null && evaluation.isTask() && !Objects.equals(current, syntheticSession);
   }
 
   private static boolean isExitCall(StackTraceElement frame) {

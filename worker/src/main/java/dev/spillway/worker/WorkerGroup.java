@@ -7,11 +7,15 @@ import dev.spillway.transport.security.Credential;
 import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ProcessControl;
+import dev.spillway.worker.protocol.RouterMessage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +36,7 @@ final class WorkerGroup {
   private final PrintStream launcher;
   private final Map<Long, Member> membersById = new HashMap<>();
   private final CountDownLatch end = new CountDownLatch(1);
+  private volatile List<RouterMessage> warmUpMessages = List.of();
   private int startCount;
   private boolean hasInputEnded;
 
@@ -89,6 +94,13 @@ final class WorkerGroup {
 
   private synchronized void handleCommand(List<String> words) throws IOException {
     switch (words.getFirst()) {
+      case ProcessControl.WARM_UP -> {
+        List<RouterMessage> messages = new ArrayList<>();
+        for (String word : words.subList(1, words.size())) {
+          messages.add(RouterMessage.decode(ByteBuffer.wrap(Base64.getDecoder().decode(word))));
+        }
+        warmUpMessages = messages;
+      }
       case ProcessControl.START -> {
         Member member = new Member(Credential.decode(words.get(1)), words.subList(2, words.size()));
         membersById.put(member.id, member);
@@ -131,7 +143,7 @@ final class WorkerGroup {
     @Override
     public void run() {
       try {
-        if (worker.run()) {
+        if (worker.run(warmUpMessages)) {
           launcher.println(ProcessControl.ENDED_WORKERS + " " + id);
           removeMember(this);
           return;

@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>No change waits for a router's answer, so a stalled node holds no worker. The lease is
- * advisory: tasks run in order of arrival, whoever has sent them.
+ * advisory: the {@link WorkerInbox} orders the tasks, whoever has sent them.
  *
  * <p>For example, the owner's task has input from 10 ms ago, and B asks with input from 300 ms ago.
  * Both are told that B has the lease, and B sends two tasks. The owner's next task takes the lease
- * back, and runs after them.
+ * back, and runs after them, because its input is newer.
  */
 public final class WorkerLease {
   /** Covers a round trip and a busy main loop. */

@@ -1,6 +1,7 @@
 package dev.spillway.worker.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import dev.spillway.codec.WireWriter;
@@ -14,12 +15,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The JVM's ahead-of-time cache for workers: loaded and linked classes, and method profiles. A file
  * is named after the runtime that can use it and the plans on which it was trained.
  */
 final class AotCache {
+  private static final Logger LOG = LoggerFactory.getLogger(AotCache.class);
 
   private final Path directory;
   private final String filePrefix;
@@ -62,25 +66,56 @@ final class AotCache {
       throws IOException, InterruptedException {
     byte[] encodedPlans = encodePlans(plans);
     Path cacheFile = getCacheFile(encodedPlans);
-    if (!isSupported || Files.exists(cacheFile)) {
+    if (!isSupported || (Files.exists(cacheFile) && verifyFile(cacheFile))) {
       return false;
     }
     Path planFile = Files.write(Files.createTempFile(directory, "training", ".plan"), encodedPlans);
     Path outputFile = Path.of(planFile + ".output");
+    Path syncedFile = Path.of(planFile + ".synced");
     Path conflictFile = TrainingRun.getConflictFile(planFile);
     try {
       ArchiveBuilder.buildArchive(
-          createTrainingRun.apply(planFile, outputFile), outputFile, cacheFile);
+          createTrainingRun.apply(planFile, outputFile), outputFile, syncedFile);
+      Files.writeString(getChecksumFile(cacheFile), computeChecksum(syncedFile));
       if (Files.exists(conflictFile)) {
         Files.move(conflictFile, TrainingRun.getConflictFile(cacheFile), REPLACE_EXISTING);
       }
+      Files.move(syncedFile, cacheFile, ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(planFile);
+      Files.deleteIfExists(syncedFile);
       Files.deleteIfExists(conflictFile);
       Files.deleteIfExists(Path.of(outputFile + ".config"));
     }
     deleteOtherCaches(cacheFile);
     return true;
+  }
+
+  boolean hasFile(List<TablePlan> plans) {
+    return Files.exists(getCacheFile(encodePlans(plans)));
+  }
+
+  /** Returns whether {@code cacheFile} is intact, and deletes it otherwise. */
+  static boolean verifyFile(Path cacheFile) {
+    try {
+      if (computeChecksum(cacheFile).equals(Files.readString(getChecksumFile(cacheFile)))) {
+        return true;
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot verify {}: {}", cacheFile, e.toString());
+    }
+    if (cacheFile.toFile().delete()) {
+      LOG.warn("Deleted the damaged AOT cache {}", cacheFile);
+    }
+    return false;
+  }
+
+  private static Path getChecksumFile(Path cacheFile) {
+    return Path.of(cacheFile + ".crc32c");
+  }
+
+  private static String computeChecksum(Path file) throws IOException {
+    return Long.toHexString(UnpackedFiles.computeChecksum(file));
   }
 
   /** Returns why {@code plans} need a process per worker, if their training has shown that. */
@@ -102,6 +137,7 @@ final class AotCache {
       for (Path file : files) {
         if (!file.equals(cacheFile)) {
           Files.deleteIfExists(file);
+          Files.deleteIfExists(getChecksumFile(file));
           Files.deleteIfExists(TrainingRun.getConflictFile(file));
         }
       }

@@ -2,6 +2,7 @@ package dev.spillway.worker.process;
 
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.worker.protocol.RouterMessage;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -22,6 +23,7 @@ public final class ProcessSharing {
 
   private final long workerHeapBytes;
   private List<UdfJars> udfJars = List.of();
+  private List<RouterMessage> warmUpMessages = List.of();
   private int version;
   private boolean isDisabled;
 
@@ -61,6 +63,17 @@ public final class ProcessSharing {
     }
   }
 
+  /** Returns no messages until a training run has shown that the UDFs survive them. */
+  synchronized List<RouterMessage> getWarmUpMessages() {
+    return warmUpMessages;
+  }
+
+  synchronized void setWarmUpMessages(int trainedVersion, List<RouterMessage> messages) {
+    if (trainedVersion == version) {
+      warmUpMessages = messages;
+    }
+  }
+
   /** Notes the deployed plans, and returns the version. */
   synchronized int setPlans(List<TablePlan> plans) {
     List<UdfJars> newJars =
@@ -71,6 +84,7 @@ public final class ProcessSharing {
             .toList();
     if (!newJars.equals(udfJars)) {
       udfJars = newJars;
+      warmUpMessages = List.of();
       version++;
       isDisabled = false;
     }

@@ -1,11 +1,14 @@
 package dev.spillway.worker.process;
 
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * The files that executors load without a check of their own. A damaged one would crash each new
@@ -51,9 +54,10 @@ final class UnpackedFiles {
     }
   }
 
-  private static long computeChecksum(Path file) throws IOException {
-    CRC32C checksum = new CRC32C();
-    checksum.update(Files.readAllBytes(file));
-    return checksum.getValue();
+  static long computeChecksum(Path file) throws IOException {
+    try (var input = new CheckedInputStream(new FileInputStream(file.toFile()), new CRC32C())) {
+      input.transferTo(OutputStream.nullOutputStream());
+      return input.getChecksum().getValue();
+    }
   }
 }

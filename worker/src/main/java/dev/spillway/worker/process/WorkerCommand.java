@@ -9,6 +9,7 @@ import dev.spillway.transport.WorkerKeyId;
 import dev.spillway.transport.blocking.BlockingConnection;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.worker.StandaloneWorker;
+import dev.spillway.worker.WarmUp;
 import dev.spillway.worker.WorkerClassPath;
 import dev.spillway.worker.WorkerMain;
 import dev.spillway.worker.jar.ExecutorUdfLoader;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -146,13 +148,20 @@ public final class WorkerCommand {
       options.add(sharing.getHeapOption(capacity));
       options.addAll(SHARED_PROCESS_OPTIONS);
     }
+    // The JVM's own check would delay its start by 20 ms.
+    options.add("-XX:-VerifySharedSpaces");
+    Optional<Path> aotFile = runtime.aotCache.findFile();
     ProcessBuilder builder =
-        createExecutor(getPinning(cpus), options, List.of("workers", Integer.toString(capacity)));
+        createExecutor(
+            getPinning(cpus), options, aotFile, List.of("workers", Integer.toString(capacity)));
     WorkerProcess process =
         new WorkerProcess(
             builder.redirectOutput(ProcessBuilder.Redirect.PIPE).start(),
             workerId -> createCredential(new WorkerIdentity(workerId, false)));
-    process.start(reportListener);
+    process.start(() -> aotFile.map(AotCache::verifyFile).orElse(true), reportListener);
+    if (capacity > 1) {
+      process.sendWarmUp(sharing.getWarmUpMessages());
+    }
     return process;
   }
 
@@ -171,7 +180,9 @@ public final class WorkerCommand {
     List<String> options = new ArrayList<>(RESIDENT_OPTIONS);
     options.add(getCrashReport(workerId).getJavaOption());
     List<String> arguments = List.of("resident", Long.toString(workerId), node.toString());
-    Process process = createExecutor(List.of("nice", "-n", "2"), options, arguments).start();
+    Process process =
+        createExecutor(List.of("nice", "-n", "2"), options, runtime.aotCache.findFile(), arguments)
+            .start();
     try {
       DataOutputStream input = new DataOutputStream(process.getOutputStream());
       input.writeUTF(createCredential(new WorkerIdentity(workerId, true)));
@@ -203,6 +214,11 @@ public final class WorkerCommand {
     downloadJars(plans, node);
     boolean isBuilt = buildAotCache(plans, node, cpus);
     runtime.aotCache.findConflict(plans).ifPresent(reason -> sharing.disable(jarVersion, reason));
+    if (runtime.aotCache.hasFile(plans)) {
+      TablePlan plan =
+          plans.stream().filter(TablePlan::callsUdf).findFirst().orElse(plans.getFirst());
+      sharing.setWarmUpMessages(jarVersion, WarmUp.createMessages(plan));
+    }
     return isBuilt;
   }
 
@@ -277,11 +293,15 @@ public final class WorkerCommand {
   }
 
   private ProcessBuilder createExecutor(
-      List<String> prefix, List<String> extraOptions, List<String> arguments) throws IOException {
+      List<String> prefix,
+      List<String> extraOptions,
+      Optional<Path> aotFile,
+      List<String> arguments)
+      throws IOException {
     files.repairFiles();
     List<String> options = new ArrayList<>(extraOptions);
     options.add("-D" + ExecutorMirrors.DIRECTORY_PROPERTY + "=" + mirrors.getDirectory());
-    runtime.aotCache.findFile().ifPresent(file -> options.add("-XX:AOTCache=" + file));
+    aotFile.ifPresent(file -> options.add("-XX:AOTCache=" + file));
     return createProcess(Map.of(), prefix, options, arguments);
   }
 

@@ -3,13 +3,18 @@ package dev.spillway.worker.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.transport.Address;
+import dev.spillway.worker.protocol.MessageParts;
 import dev.spillway.worker.protocol.ProcessControl;
+import dev.spillway.worker.protocol.RouterMessage;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -35,15 +40,31 @@ public final class WorkerProcess {
     this.createCredential = createCredential;
   }
 
-  /** Starts the exchange. {@code reportListener} receives the ids of each report. */
-  void start(Consumer<List<Long>> reportListener) {
-    Thread writer = Thread.ofPlatform().daemon().name("worker-input").start(this::writeCommands);
+  /**
+   * Starts the exchange.
+   *
+   * @param isIntact runs while the JVM starts. Unless it holds, the process is killed before it has
+   *     a key
+   * @param reportListener receives the ids of each report
+   */
+  void start(BooleanSupplier isIntact, Consumer<List<Long>> reportListener) {
+    Thread writer =
+        Thread.ofPlatform().daemon().name("worker-input").start(() -> writeCommands(isIntact));
     Thread.ofPlatform().daemon().name("worker-output").start(() -> readOutput(reportListener));
     var _ = process.onExit().thenRun(writer::interrupt);
   }
 
   public Process getProcess() {
     return process;
+  }
+
+  void sendWarmUp(List<RouterMessage> messages) {
+    StringBuilder line = new StringBuilder(ProcessControl.WARM_UP);
+    for (RouterMessage message : messages) {
+      ByteBuffer bytes = MessageParts.concatenate(message.encode());
+      line.append(' ').append(UTF_8.decode(Base64.getEncoder().encode(bytes)));
+    }
+    commands.add(line.toString());
   }
 
   /** Adds a worker that dials the first of {@code nodes}. */
@@ -65,7 +86,11 @@ public final class WorkerProcess {
     return nodes.stream().map(node -> " " + node).collect(Collectors.joining());
   }
 
-  private void writeCommands() {
+  private void writeCommands(BooleanSupplier isIntact) {
+    if (!isIntact.getAsBoolean()) {
+      process.destroyForcibly();
+      return;
+    }
     try {
       OutputStream input = process.getOutputStream();
       while (true) {

@@ -5,6 +5,7 @@ package dev.spillway.worker.protocol;
  *
  * <pre>
  * Standard input
+ *   warm-up MESSAGE...            sets the router messages, in Base64, that later workers warm up on
  *   start CREDENTIAL ADDRESS...   adds a worker, which belongs to the first node
  *   stop WORKER_ID                ends a worker
  *   nodes ADDRESS...              lists the live nodes; a worker leaves a node that is missing
@@ -15,6 +16,7 @@ package dev.spillway.worker.protocol;
  * <p>Credentials are not in the environment, where other processes could read them.
  */
 public final class ProcessControl {
+  public static final String WARM_UP = "warm-up";
   public static final String START = "start";
   public static final String STOP = "stop";
   public static final String LIVE_NODES = "nodes";

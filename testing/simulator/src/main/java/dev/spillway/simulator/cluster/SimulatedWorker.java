@@ -11,14 +11,13 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.TaskClock;
+import dev.spillway.worker.WorkerInbox;
 import dev.spillway.worker.WorkerLease;
 import dev.spillway.worker.WorkerSession;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.WorkerMessage.Hello;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +49,7 @@ final class SimulatedWorker {
   private final Supplier<ExecutorDefect> defect;
   private final boolean startsCold;
   private final WorkerLease lease = new WorkerLease();
-  private final Deque<Runnable> inbox = new ArrayDeque<>();
+  private final WorkerInbox<Runnable> inbox = new WorkerInbox<>();
   private boolean isBusy;
   private boolean isInitialized;
   private long taskNanos;
@@ -107,9 +106,10 @@ final class SimulatedWorker {
     if (isBusy) {
       return;
     }
-    if (!inbox.isEmpty()) {
+    Runnable handler = inbox.poll();
+    if (handler != null) {
       isBusy = true;
-      inbox.remove().run();
+      handler.run();
       return;
     }
     long timeoutNanos = lease.reassign(world.time().getNowNanos());
@@ -144,7 +144,7 @@ final class SimulatedWorker {
       RouterMessage message = RouterMessage.decode(bytes);
       long arrivalNanos = world.time().getNowNanos();
       lease.recordArrival(router, message, arrivalNanos);
-      inbox.add(() -> startMessage(message, arrivalNanos));
+      inbox.add(router, message, () -> startMessage(message, arrivalNanos));
       handleNextMessage();
     }
 
