@@ -15,6 +15,7 @@ import java.util.Optional;
  * @param digest equal for every attempt of the same content, also under another sequence
  * @param valueDigest see {@link BatchDescriptor}
  * @param batch at most {@link #MAX_BYTES}; it must stay unchanged until the append completes
+ * @param isPathChange see {@link BatchDescriptor}
  */
 public record ProducerBatch(
     int tableId,
@@ -23,7 +24,8 @@ public record ProducerBatch(
     int recordCount,
     long digest,
     int valueDigest,
-    ByteBuffer batch) {
+    ByteBuffer batch,
+    boolean isPathChange) {
   public static final int MAX_RECORD_COUNT = 1_000_000;
   public static final int MAX_BYTES = 16 << 20;
 
@@ -43,6 +45,17 @@ public record ProducerBatch(
   public ProducerBatch(
       int tableId, int partition, ProducerKey key, int recordCount, long digest, ByteBuffer batch) {
     this(tableId, partition, key, recordCount, digest, BatchDescriptor.NO_VALUE_DIGEST, batch);
+  }
+
+  public ProducerBatch(
+      int tableId,
+      int partition,
+      ProducerKey key,
+      int recordCount,
+      long digest,
+      int valueDigest,
+      ByteBuffer batch) {
+    this(tableId, partition, key, recordCount, digest, valueDigest, batch, false);
   }
 
   /**
@@ -77,6 +90,11 @@ public record ProducerBatch(
     return new ProducerBatch(tableId, partition, key, recordCount, oldDigest, valueDigest, batch);
   }
 
+  public ProducerBatch toPathChange() {
+    return new ProducerBatch(
+        tableId, partition, key, recordCount, digest, valueDigest, batch, true);
+  }
+
   /** Returns the record count for estimates of work. A node has counted the lines of a batch. */
   public int getPlausibleRecordCount() {
     boolean hasLines =
@@ -90,7 +108,8 @@ public record ProducerBatch(
 
   /** {@code length} is 0 if the batch is refused. */
   BatchDescriptor describe(int length) {
-    return new BatchDescriptor(tableId, partition, key, recordCount, digest, valueDigest, length);
+    return new BatchDescriptor(
+        tableId, partition, key, recordCount, digest, valueDigest, length, isPathChange);
   }
 
   private static long hashRecords(ByteBuffer batch, int recordsCrc, int recordCount) {

@@ -9,6 +9,8 @@ import dev.spillway.codec.WireWriter;
  * @param valueDigest for Kafka, equal for attempts that differ only in their create times
  * @param length 0 for a batch that its node refused and did not store. It is sequenced all the
  *     same, because only the sequencer can tell that it is a retry of a committed batch
+ * @param isPathChange whether a Kafka batch is redirected, or is its partition's first on its
+ *     connection. Any number of successors can then overtake the retry of it or of a predecessor
  */
 public record BatchDescriptor(
     int tableId,
@@ -17,7 +19,8 @@ public record BatchDescriptor(
     int recordCount,
     long digest,
     int valueDigest,
-    int length) {
+    int length,
+    boolean isPathChange) {
   /** The {@code valueDigest} of a batch whose values cannot be compared. */
   public static final int NO_VALUE_DIGEST = 0;
 
@@ -26,8 +29,20 @@ public record BatchDescriptor(
     this(tableId, partition, key, recordCount, digest, NO_VALUE_DIGEST, length);
   }
 
+  public BatchDescriptor(
+      int tableId,
+      int partition,
+      ProducerKey key,
+      int recordCount,
+      long digest,
+      int valueDigest,
+      int length) {
+    this(tableId, partition, key, recordCount, digest, valueDigest, length, false);
+  }
+
   public BatchDescriptor toRefused() {
-    return new BatchDescriptor(tableId, partition, key, recordCount, digest, valueDigest, 0);
+    return new BatchDescriptor(
+        tableId, partition, key, recordCount, digest, valueDigest, 0, isPathChange);
   }
 
   public boolean isRefused() {
@@ -42,11 +57,13 @@ public record BatchDescriptor(
         reader.readVarInt(),
         reader.readLong(),
         reader.getVersion() == 3 ? NO_VALUE_DIGEST : reader.readInt(),
-        reader.readVarInt());
+        reader.readVarInt(),
+        reader.getVersion() > 8 && reader.readBoolean());
   }
 
   void writeTo(WireWriter writer) {
     key.writeTo(writer.writeVarInt(tableId).writeVarInt(partition));
     writer.writeVarInt(recordCount).writeLong(digest).writeInt(valueDigest).writeVarInt(length);
+    writer.writeBoolean(isPathChange);
   }
 }

@@ -77,9 +77,14 @@ public final class Deduplication {
           case KEYED -> keyed;
           case SOURCE -> sources;
         };
-    return table == null
-        ? ProducerTable.admit(batch, nextOffset, nowMillis)
-        : table.sequence(batch, incarnation, nextOffset, nowMillis, entryVersion);
+    AppendResult outcome =
+        table == null
+            ? ProducerTable.admit(batch, nextOffset, nowMillis)
+            : table.sequence(batch, incarnation, nextOffset, nowMillis, entryVersion);
+    if (batch.isPathChange() && batch.key().kind() == Kind.KAFKA) {
+      kafka.recordPathChange(batch, nowMillis);
+    }
+    return outcome;
   }
 
   void expire(long nowMillis, TimeGaps gaps, IntPredicate isDefinedTable, int entryVersion) {

@@ -118,7 +118,7 @@ public final class NodeTable {
     updatePlanEpoch();
   }
 
-  boolean register(Command.Register command, long nowMillis) {
+  boolean register(Command.Register command, long nowMillis, int entryVersion) {
     Optional<Member> old = membership.findByNodeId(command.nodeId());
     if (isDrained(command.nodeId())
         || old.map(Member::incarnation).orElse(0) != command.previousIncarnation()) {
@@ -128,10 +128,16 @@ public final class NodeTable {
     liveIncarnations.put(++lastIncarnation, new Incarnation());
     boolean isDraining = old.map(Member::isDraining).orElse(false);
     // The node is cold, so it gets no work until the leader raises its step, unless it is needed.
-    int warmCount = membership.getWarmMembers().size();
+    long workingCount =
+        membership.getActiveMembers().stream()
+            .filter(entryVersion > 8 ? Member::hasWork : Member::isWarm)
+            .count();
     boolean isSeed = old.isPresent() && command.previousIncarnation() == 0;
     int rampStep =
-        !isSeed && !command.isClusterCold() && membership.canCarryLoad(warmCount) && warmCount > 0
+        !isSeed
+                && !command.isClusterCold()
+                && membership.canCarryLoad(workingCount)
+                && workingCount > 0
             ? 0
             : Member.WARM_STEP;
     membership =

@@ -18,15 +18,18 @@ import org.jspecify.annotations.Nullable;
  * Status#RENUMBERED}.
  */
 final class ProducerHistory {
-  /**
-   * Clients keep five batches in flight. The Java client can send four successors before a batch is
-   * redirected and four behind its retry, which is never redirected.
-   */
+  /** Clients keep five batches in flight on a connection. The rest is a margin. */
   private static final int KAFKA_BATCH_COUNT = 9;
 
   private static final int VERSION_8_KAFKA_BATCH_COUNT = 8;
 
+  /** This many rings of earlier batches last for {@link #EARLIER_BATCH_MILLIS}. */
   private static final int MAX_EARLIER_NODE_COUNT = 2;
+
+  /** Further earlier batches last for twice the Java client's default request timeout. */
+  private static final long EXTRA_BATCH_MILLIS = 60_000;
+
+  private static final int MAX_EARLIER_BATCH_COUNT = 256;
 
   /** Several times the request timeout of any client's defaults. */
   private static final long EARLIER_BATCH_MILLIS = 300_000;
@@ -61,8 +64,10 @@ final class ProducerHistory {
   private long[] ring = NO_BATCHES;
 
   /**
-   * The ring as it was at the producer's latest changes of node, newest first. A Kafka client sends
-   * any number of batches to a new leader while it waits for the answers of the previous one.
+   * The batches that the ring had when their path changed, newest first. The Java client sends any
+   * number of successors on other connections while it waits for a batch's answer. But a batch
+   * whose success has not reached it was redirected, or is among the last five of a connection. So
+   * the ring is saved at each redirect, new connection and change of node.
    */
   private long[] earlierBatches = NO_BATCHES;
 
@@ -283,7 +288,7 @@ final class ProducerHistory {
       int entryVersion) {
     int maxRingLength = getMaxRingLength(entryVersion);
     if (batch.key().kind() == ProducerKey.Kind.KAFKA) {
-      updateEarlierBatches(incarnation, arrivalMillis, maxRingLength);
+      updateEarlierBatches(incarnation, arrivalMillis, entryVersion);
     }
     if (source != null) {
       source.recordRange(batch.key().getSourceRange());
@@ -303,20 +308,51 @@ final class ProducerHistory {
     gapCount = 0;
   }
 
-  private void updateEarlierBatches(int incarnation, long nowMillis, int maxRingLength) {
+  private void updateEarlierBatches(int incarnation, long nowMillis, int entryVersion) {
     if (earlierBatches.length > 0 && nowMillis - nodeChangeMillis > EARLIER_BATCH_MILLIS) {
       earlierBatches = NO_BATCHES;
     }
+
     if (incarnation != lastIncarnation && !isUnused()) {
-      int newLength = rememberedCount * FIELD_COUNT;
-      int keptLength =
-          Math.min(earlierBatches.length, (MAX_EARLIER_NODE_COUNT - 1) * maxRingLength);
-      long[] combined = Arrays.copyOf(ring, newLength + keptLength);
-      System.arraycopy(earlierBatches, 0, combined, newLength, keptLength);
-      earlierBatches = combined;
-      nodeChangeMillis = nowMillis;
+      if (entryVersion > 8) {
+        saveRing(nowMillis);
+      } else {
+        saveRingInVersion8(nowMillis);
+      }
     }
     lastIncarnation = incarnation;
+  }
+
+  /** Adds the ring's batches to {@link #earlierBatches}, and drops the oldest of those. */
+  void saveRing(long nowMillis) {
+    int ringLength = rememberedCount * FIELD_COUNT;
+    long[] combined = new long[ringLength + earlierBatches.length];
+    int newLength = 0;
+    for (int distance = FIELD_COUNT; distance <= ringLength; distance += FIELD_COUNT) {
+      int slot = Math.floorMod(nextSlot - distance, ringLength);
+      if (findSlot(earlierBatches, earlierBatches.length, KEY, ring[slot + KEY]) < 0) {
+        System.arraycopy(ring, slot, combined, newLength, FIELD_COUNT);
+        newLength += FIELD_COUNT;
+      }
+    }
+    System.arraycopy(earlierBatches, 0, combined, newLength, earlierBatches.length);
+
+    int length = Math.min(newLength + earlierBatches.length, MAX_EARLIER_BATCH_COUNT * FIELD_COUNT);
+    while (length > MAX_EARLIER_NODE_COUNT * KAFKA_BATCH_COUNT * FIELD_COUNT
+        && nowMillis - combined[length - FIELD_COUNT + ARRIVAL] > EXTRA_BATCH_MILLIS) {
+      length -= FIELD_COUNT;
+    }
+    earlierBatches = Arrays.copyOf(combined, length);
+    nodeChangeMillis = nowMillis;
+  }
+
+  private void saveRingInVersion8(long nowMillis) {
+    int newLength = rememberedCount * FIELD_COUNT;
+    int keptLength = Math.min(earlierBatches.length, VERSION_8_KAFKA_BATCH_COUNT * FIELD_COUNT);
+    long[] combined = Arrays.copyOf(ring, newLength + keptLength);
+    System.arraycopy(earlierBatches, 0, combined, newLength, keptLength);
+    earlierBatches = combined;
+    nodeChangeMillis = nowMillis;
   }
 
   private void advance(BatchDescriptor batch) {

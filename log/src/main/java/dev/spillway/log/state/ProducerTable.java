@@ -95,6 +95,17 @@ final class ProducerTable {
     return result;
   }
 
+  /** Keeps the producer's latest batches beyond its next ones. See {@link ProducerHistory}. */
+  void recordPathChange(BatchDescriptor batch, long nowMillis) {
+    findHistory(batch.tableId(), batch.key().producerId(), batch.partition())
+        .ifPresent(
+            history -> {
+              long oldBytes = history.getByteCount();
+              history.saveRing(nowMillis);
+              memory.addBytes(kind, batch.tableId(), history.getByteCount() - oldBytes);
+            });
+  }
+
   /** Returns the outcome of an unknown idempotency key, if the table may have forgotten it. */
   private Optional<AppendResult> findKeyExpiry(BatchDescriptor batch, long nowMillis) {
     long creationMillis = batch.key().creationMillis();

@@ -527,7 +527,7 @@ public final class SequencerState {
     boolean isRegistered =
         clusterId != 0
             && findFeatureRefusalReason(command.features()).isEmpty()
-            && nodes.register(command, timeMillis);
+            && nodes.register(command, timeMillis, entryVersion);
     if (isRegistered) {
       chunks.revokeMarks(command.nodeId());
       if (entryVersion > 8) {

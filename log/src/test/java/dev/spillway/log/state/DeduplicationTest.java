@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeduplicationTest {
   private final SequencerFixture sequencer = new SequencerFixture();
@@ -111,6 +112,49 @@ class DeduplicationTest {
         .isEqualTo(new AppendResult(Status.DUPLICATE, 0, first.arrivalMillis(), ""));
     assertThat(sequencer.append(forKafka(1, 0, 49), 1, 49).baseOffset()).isEqualTo(49);
     assertThat(sequencer.state.getEventCount()).isEqualTo(100);
+  }
+
+  /**
+   * The retry of batch 10 waits on a slow node, while its partition returns to the node that stored
+   * it. Batch 10 was redirected, or batch 15 is the first on a new connection.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 15})
+  void remembersABatchWhoseRetryIsOvertakenOnItsOwnNode(int pathChangeSequence) {
+    for (int sequence = 0; sequence < 500; sequence++) {
+      ProducerKey key = forKafka(1, 0, sequence);
+      sequencer.append(
+          new BatchDescriptor(
+              SequencerFixture.TABLE_ID,
+              0,
+              key,
+              1,
+              sequence,
+              0,
+              100,
+              sequence == pathChangeSequence));
+    }
+
+    assertThat(sequencer.append(forKafka(1, 0, 10), 1, 10).baseOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void remembersABatchThroughManyChangesOfNodeForAMinute() {
+    for (int sequence = 0; sequence < 400; sequence++) {
+      if (sequence % 20 == 1) {
+        sequencer.changeNode();
+      }
+      sequencer.timeMillis += 100;
+      sequencer.append(forKafka(1, 0, sequence), 1, sequence);
+    }
+    assertThat(sequencer.append(forKafka(1, 0, 0), 1, 0).status()).isEqualTo(Status.DUPLICATE);
+
+    sequencer.timeMillis += 61_000;
+    sequencer.changeNode();
+    sequencer.append(forKafka(1, 0, 400), 1, 400);
+
+    assertThat(sequencer.append(forKafka(1, 0, 0), 1, 0).status()).isEqualTo(Status.PAST_SEQUENCE);
+    assertThat(sequencer.append(forKafka(1, 0, 380), 1, 380).status()).isEqualTo(Status.DUPLICATE);
   }
 
   @Test

@@ -87,6 +87,23 @@ class RedirectTest {
   }
 
   @Test
+  void firstAndRedirectedBatchesOfAJavaConnectionArePathChanges() throws IOException {
+    try (var client = new RawClient(cluster.getPort(0)).negotiateVersions(JAVA_CLIENT)) {
+      for (int sequence = 0; sequence < 4; sequence++) {
+        if (sequence == 2) {
+          cluster.setRampStep(0, 0);
+        }
+        client.send(createProduce(createBatch(0, sequence, 1, "a")), 11);
+        client.receiveProduce();
+      }
+    }
+
+    assertThat(cluster.appends)
+        .extracting(append -> append.batch().isPathChange())
+        .containsExactly(true, false, true, false);
+  }
+
+  @Test
   void batchWithoutIdempotenceIsRedirectedUnstored() throws IOException {
     cluster.setRampStep(0, 0);
     var request =

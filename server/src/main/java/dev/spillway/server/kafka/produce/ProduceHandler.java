@@ -148,27 +148,32 @@ public final class ProduceHandler {
         operation.awaitOutcome(
             entry,
             UnacknowledgedAppender.appendBatch(
-                request, metrics, () -> appendBatch(valid, request)));
+                request, metrics, () -> appendBatch(valid, request, /* isRedirected= */ false)));
         continue;
       }
       switch (RedirectPolicy.chooseRedirect(
           request.getSession(), metadata, valid.parts().getFirst(), nowNanos)) {
-        case NONE -> operation.awaitOutcome(entry, appendBatch(valid, request));
+        case NONE ->
+            operation.awaitOutcome(entry, appendBatch(valid, request, /* isRedirected= */ false));
         case INSTEAD_OF_APPEND -> operation.redirectBatch(entry, metadata);
         case AFTER_APPEND ->
-            operation.redirectAfterOutcome(entry, appendBatch(valid, request), metadata);
+            operation.redirectAfterOutcome(
+                entry, appendBatch(valid, request, /* isRedirected= */ true), metadata);
       }
     }
     operation.finishSubmission();
   }
 
-  private CompletableFuture<AppendResult> appendBatch(ValidBatch valid, Request request) {
+  private CompletableFuture<AppendResult> appendBatch(
+      ValidBatch valid, Request request, boolean isRedirected) {
     ProducerBatch first = valid.parts().getFirst();
     if (first.key().kind() == ProducerKey.Kind.SOURCE) {
       return new SourceAppender(node::append, request.getEventLoop()).appendBatches(valid.parts());
     }
     if (request.getSession().isModernClient()) {
-      return node.append(first);
+      boolean isPathChange =
+          RedirectPolicy.recordPartition(request.getSession(), first) || isRedirected;
+      return node.append(isPathChange ? first.toPathChange() : first);
     }
     return node.append(first)
         .thenComposeAsync(

@@ -54,7 +54,7 @@ final class ProduceOperation {
 
   /**
    * Redirects the batch once it is stored or refused. Any other outcome is reported, also a
-   * duplicate: each redirect lets four more successors into the producer's limited history.
+   * duplicate, whose producer has just followed an error.
    */
   void redirectAfterOutcome(
       Entry entry, CompletableFuture<AppendResult> outcome, ClusterMetadata metadata) {

@@ -10,6 +10,8 @@ import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Decides which batches are answered with {@code NOT_LEADER_OR_FOLLOWER}. Any node can store any
@@ -43,7 +45,23 @@ final class RedirectPolicy {
   private static final AttributeKey<Long> LAST_REDIRECT_NANOS =
       AttributeKey.valueOf(RedirectPolicy.class, "lastRedirectNanos");
 
+  private record PartitionId(int tableId, int partition) {}
+
+  private static final AttributeKey<Set<PartitionId>> USED_PARTITIONS =
+      AttributeKey.valueOf(RedirectPolicy.class, "usedPartitions");
+
   private RedirectPolicy() {}
+
+  /**
+   * Returns whether {@code batch} is a Java producer's first of its partition in {@code session}.
+   */
+  static boolean recordPartition(ClientSession session, ProducerBatch batch) {
+    return session.isJavaClient()
+        && batch.key().kind() == ProducerKey.Kind.KAFKA
+        && session
+            .getOrCreateState(USED_PARTITIONS, ConcurrentHashMap::newKeySet)
+            .add(new PartitionId(batch.tableId(), batch.partition()));
+  }
 
   /** Decides about {@code batch}, and records a redirect in {@code session}. */
   static Redirect chooseRedirect(
