@@ -37,5 +37,14 @@ The command of [Browsers](../docs/browsers.md#many-subscribers) on a quiet machi
 | Node CPU-seconds | 147, 130, 146 | 86, 90, 94 |
 | Worst window when all move to another node, in ms | 3,584, 3,922, 4,012 | 3,344, 3,314, 3,367 |
 
+The aim was to add at most 100 ms, which these runs miss by 3 to 6. Two later changes are not in them:
+
+| Change | Gain |
+|---|---|
+| An event is one buffer with its chunk framing, and a subscriber searches the catalog only after a change | Event-loop CPU per write, in turn on an overloaded machine: 17.8, 18.6 and 19.9 µs against 18.5, 22.5 and 22.4 |
+| A loop of its own accepts connections | Not measured. The resumptions took up to 3.4 s, which fits connection attempts that a full backlog had dropped |
+
+Not tried: an event loop on every core, which would compete with the windows of other views.
+
 - **Wrong guess:** that a write costs 5 µs, so that four event loops would do.
 - With three nodes on one core, 19,000 clients that gave up after 5 s never all connected: each abandoned attempt had already cost its token check. The load's clients wait 20 s for a response; an `EventSource` waits longer.

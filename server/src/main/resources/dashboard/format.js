@@ -52,10 +52,15 @@ export function formatDuration(millis) {
   return millis < 1000 ? `${millis} ms` : `${formatDecimal(Math.round(millis / 100) / 10)} s`;
 }
 
-/** Uses the largest unit that divides a window's length. @param {number} millis */
+/** Returns a text such as "12 h 51 min 39 s". @param {number} millis @returns {string} */
 export function formatWindowLength(millis) {
-  const unit = LONG_DURATION_UNITS.find(([, unitMillis]) => millis % unitMillis === 0);
-  return unit === undefined ? formatDuration(millis) : `${millis / unit[1]} ${unit[0]}`;
+  const unit = LONG_DURATION_UNITS.find(([, unitMillis]) => millis >= unitMillis);
+  if (unit === undefined) {
+    return formatDuration(millis);
+  }
+  const [name, unitMillis] = unit;
+  const rest = millis % unitMillis === 0 ? "" : ` ${formatWindowLength(millis % unitMillis)}`;
+  return `${Math.floor(millis / unitMillis)} ${name}${rest}`;
 }
 
 /** @param {View} view */

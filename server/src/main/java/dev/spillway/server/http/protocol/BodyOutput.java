@@ -80,7 +80,7 @@ public final class BodyOutput {
   /**
    * Sends all of {@code parts} without blocking, or nothing if they exceed a buffer or the socket
    * has not taken all earlier output. It frames the chunk itself, because the encoder's three
-   * buffers and their gathering write cost a broadcast a sixth of its time.
+   * buffers and their gathering write cost a broadcast a tenth of its time.
    */
   public boolean trySend(List<ByteBuffer> parts) {
     long byteCount = 0;
