@@ -25,9 +25,10 @@ public final class Partials {
     return readSections(partial).stream().anyMatch(section -> section.deadLetterCount() > 0);
   }
 
-  /** Returns the {@link EventTimes#greatestMillis} of the partial's records. */
+  /** Returns the {@link EventTimes#greatestMillis} that the partial's collectors have found. */
   public static long readGreatestEventMillis(ByteBuffer partial) {
     return readSections(partial).stream()
+        .filter(section -> section.outputId() > 0)
         .mapToLong(section -> section.eventTimes().greatestMillis())
         .reduce(0, Math::max);
   }

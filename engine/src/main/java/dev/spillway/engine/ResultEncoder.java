@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.eventtime.StepSummary;
 import dev.spillway.engine.result.RowSource;
 import java.nio.ByteBuffer;
@@ -12,6 +13,7 @@ public final class ResultEncoder {
   private final long recordCount;
   private final long deadLetterCount;
   private final long deadLetterDigest;
+  private final EventTimes eventTimes;
   private int chunkCount;
 
   /** The rows or groups that are not encoded yet. */
@@ -26,7 +28,13 @@ public final class ResultEncoder {
     }
   }
 
-  ResultEncoder(Content content, long recordCount, long deadLetterCount, long deadLetterDigest) {
+  ResultEncoder(
+      Content content,
+      long recordCount,
+      long deadLetterCount,
+      long deadLetterDigest,
+      EventTimes eventTimes) {
+    this.eventTimes = eventTimes;
     this.content = content;
     this.recordCount = recordCount;
     this.deadLetterCount = deadLetterCount;
@@ -54,7 +62,9 @@ public final class ResultEncoder {
         deadLetterCount,
         deadLetterDigest,
         piece.partition,
-        piece.steps);
+        piece.isLast && !eventTimes.isEmpty()
+            ? Optional.of(piece.steps.orElse(StepSummary.EMPTY).withEventTimes(eventTimes))
+            : piece.steps);
   }
 
   /** Returns all rows as one chunk. Only for results that are known to be small. */

@@ -59,8 +59,7 @@ public final class StepBlocks {
   }
 
   /** Encodes {@code ranges}, whose steps must not descend from one to the next. */
-  static ResultEncoder.Content encodeRanges(
-      Iterator<SortedRuns.Range> ranges, EventTimes eventTimes) {
+  static ResultEncoder.Content encodeRanges(Iterator<SortedRuns.Range> ranges) {
     return new ResultEncoder.Content() {
       private @Nullable Iterator<Block> blocks;
 
@@ -69,7 +68,7 @@ public final class StepBlocks {
         if (blocks == null) {
           blocks = Iterators.flatten(ranges, range -> encodeBlocks(range, targetBytes));
         }
-        return encodeChunk(blocks, targetBytes, eventTimes);
+        return encodeChunk(blocks, targetBytes);
       }
     };
   }
@@ -84,8 +83,7 @@ public final class StepBlocks {
                 bytes -> new Block(table.getStepStart(groups[0]), bytes)));
   }
 
-  private static ResultEncoder.Piece encodeChunk(
-      Iterator<Block> blocks, int targetBytes, EventTimes eventTimes) {
+  private static ResultEncoder.Piece encodeChunk(Iterator<Block> blocks, int targetBytes) {
     List<Block> taken = new ArrayList<>();
     for (long byteCount = 0; byteCount < targetBytes && blocks.hasNext(); ) {
       taken.add(blocks.next());
@@ -93,17 +91,14 @@ public final class StepBlocks {
     }
     if (taken.isEmpty()) {
       return new ResultEncoder.Piece(
-          ByteBuffer.allocate(0), 0, true, 0, Optional.of(new StepSummary(1, 0, eventTimes)));
+          ByteBuffer.allocate(0), 0, true, 0, Optional.of(StepSummary.EMPTY));
     }
     WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
     writer.writeList(
         taken, (block, output) -> output.writeVarLong(block.stepMillis).writeBytes(block.groups));
     boolean isLast = !blocks.hasNext();
     StepSummary summary =
-        new StepSummary(
-            taken.getFirst().stepMillis,
-            taken.getLast().stepMillis,
-            isLast ? eventTimes : EventTimes.NONE);
+        new StepSummary(taken.getFirst().stepMillis, taken.getLast().stepMillis, EventTimes.NONE);
     return new ResultEncoder.Piece(
         writer.toBuffer(), taken.size(), isLast, 0, Optional.of(summary));
   }

@@ -76,6 +76,9 @@ public final class TaskExecutor {
   /** By view index. Only a collector has one. */
   private final @Nullable StepAssigner[] assigners;
 
+  /** It is null without a WATERMARK. */
+  private final @Nullable EventTimeBound timeBound;
+
   private final int literalBytes;
   private final long vectorCount;
   private final int vectorCapacity;
@@ -134,6 +137,10 @@ public final class TaskExecutor {
     views = new RecordAggregator[plan.views().size()];
     rowEncoders = new RowStreamEncoder[views.length];
     assigners = new StepAssigner[views.length];
+    timeBound =
+        plan.table().watermark().isEmpty()
+            ? null
+            : new EventTimeBound(plan.table(), columnReaders[0].compiler);
     for (int index = 0; index < views.length; index++) {
       ViewDefinition view = plan.views().get(index);
       columnReaderByView[index] =
@@ -267,6 +274,9 @@ public final class TaskExecutor {
     arena.setSize(literalBytes);
     rereadNanos = 0;
     oversizedViewIds = List.of();
+    if (timeBound != null) {
+      timeBound.startTask();
+    }
     for (StepAssigner assigner : assigners) {
       if (assigner != null) {
         assigner.startTask(ranges.isEmpty() ? 0 : ranges.getFirst().watermarkMillis());
@@ -287,7 +297,10 @@ public final class TaskExecutor {
     ByteBuffer partial =
         isDiscarded(output)
             ? ByteBuffer.allocate(0)
-            : output.encodePartial(recordCount, finishSteps(recordCount));
+            : output.encodePartial(
+                recordCount,
+                finishSteps(recordCount),
+                timeBound == null ? EventTimes.NONE : timeBound.finishTask());
     if (!partial.hasRemaining() && !getProgress().isAborted()) {
       oversizedViewIds = output.listLargestViewIds(poisonReasons.keySet());
     }
@@ -439,6 +452,9 @@ public final class TaskExecutor {
     }
     getProgress().setPoisonReasons(poisonReasons);
     int decodedBytes = arena.getSize();
+    if (timeBound != null) {
+      timeBound.addRows(columnReaders[0].rows, ranges, rangeIndexByRow);
+    }
     for (int viewIndex = 0;
         viewIndex < views.length && rowCount > 0 && !output.isOversized();
         viewIndex++) {

@@ -142,11 +142,11 @@ final class TaskOutput {
   }
 
   /** Returns an empty buffer if the sections exceed their limits. */
-  ByteBuffer encodePartial(long recordCount, EventTimes[] eventTimesByView) {
+  ByteBuffer encodePartial(long recordCount, EventTimes[] eventTimesByView, EventTimes tableTimes) {
     List<EncodedState> sections = new ArrayList<>();
     DeadLetterSection table = getSection(ALL_VIEWS);
     List<EncodedState> deadLetterSections = new ArrayList<>();
-    deadLetterSections.add(table.encode(-plan.table().id(), recordCount));
+    deadLetterSections.add(table.encode(-plan.table().id(), recordCount, tableTimes));
     long byteCount = deadLetterSections.getFirst().getMaxEncodedBytes();
     long groupBytes = 0;
     for (int index = 0; index < plan.views().size(); index++) {
@@ -165,7 +165,7 @@ final class TaskOutput {
               eventTimesByView[index]));
       groupBytes += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
-        deadLetterSections.add(own.encode(-viewId, recordCount));
+        deadLetterSections.add(own.encode(-viewId, recordCount, EventTimes.NONE));
         byteCount += deadLetterSections.getLast().getMaxEncodedBytes();
       }
       if (groupBytes > limits.groupBytes() || groupBytes + byteCount > limits.partialBytes()) {
@@ -215,14 +215,15 @@ final class TaskOutput {
       this.encoder = encoder;
     }
 
-    EncodedState encode(int outputId, long coveredCount) {
+    EncodedState encode(int outputId, long coveredCount, EventTimes eventTimes) {
       return new EncodedState(
           outputId,
           coveredCount,
           recordCount,
           digest,
           0,
-          encoder.finish().split(KeyGroups.SINGLE)[0]);
+          encoder.finish().split(KeyGroups.SINGLE)[0],
+          eventTimes);
     }
   }
 

@@ -361,7 +361,7 @@ public final class WindowMerger {
 
   /** Ends the merge of a collector, as the content of {@link StepBlocks}. */
   public ResultEncoder finishSteps() {
-    return createEncoder(StepBlocks.encodeRanges(readRanges(_ -> {}), eventTimes.build()));
+    return createEncoder(StepBlocks.encodeRanges(readRanges(_ -> {})));
   }
 
   /** Returns the runs, which must hold all groups. */
@@ -393,7 +393,8 @@ public final class WindowMerger {
   }
 
   private ResultEncoder createEncoder(ResultEncoder.Content content) {
-    return new ResultEncoder(content, recordCount, deadLetterCount, deadLetterDigest);
+    return new ResultEncoder(
+        content, recordCount, deadLetterCount, deadLetterDigest, eventTimes.build());
   }
 
   private RowSource openRows(long windowStart, long windowEnd, Partitioning partitioning) {

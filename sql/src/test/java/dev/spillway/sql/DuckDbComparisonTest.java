@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
@@ -99,6 +100,57 @@ class DuckDbComparisonTest {
               .formatted(window.firstRecord(), window.endRecord()));
       assertSameRows(new LocalPipeline.Result(window.rows(), 0), query.duckDb(), seed, sql);
     }
+  }
+
+  /**
+   * The event time is a computed column from -20 to 99 s, in any order. It is NULL in some events.
+   */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void eventTimeWindowsMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(~seed).split().nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(200));
+    execute(events.getDuckDbScript() + "; CREATE OR REPLACE TABLE all_events AS FROM events");
+    Sql query = RandomQuery.generate(random);
+    int stepSeconds = 1 + random.nextInt(60);
+    String sql =
+        query
+            .spillway()
+            .replace(
+                "$windows",
+                "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECOND))"
+                    .formatted(stepSeconds));
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            "ALTER TABLE events ADD (event_time AS TO_TIMESTAMP_LTZ(i, 0), WATERMARK FOR event_time AS event_time); CREATE VIEW v AS "
+                + sql);
+    // From the second slice on, the steps that end by the watermark are closed.
+    int firstCount = 1 + random.nextInt(events.getRecords().size());
+    int watermarkSeconds = random.nextInt(50);
+    EventTimePipeline pipeline =
+        new EventTimePipeline(catalog, random.nextLong())
+            .addSlice(events.getRecords().subList(0, firstCount), 0)
+            .addSlice(
+                events.getRecords().subList(firstCount, events.getRecords().size()),
+                1000L * watermarkSeconds);
+    for (int count = 0; count < WINDOWS_PER_QUERY; count++) {
+      int startSeconds = random.nextInt(100) / stepSeconds * stepSeconds;
+      int endSeconds = startSeconds + stepSeconds;
+      execute(
+          "CREATE OR REPLACE TABLE events AS FROM all_events WHERE i >= %d AND i < %d AND (rowid < %d OR %b) ORDER BY i, rowid"
+              .formatted(startSeconds, endSeconds, firstCount, endSeconds > watermarkSeconds));
+      assertSameRows(
+          new LocalPipeline.Result(pipeline.finishWindow(1000L * startSeconds), 0),
+          query.duckDb(),
+          seed,
+          sql);
+    }
+    assertThat(
+            pipeline.getCountsByStep().values().stream()
+                .mapToLong(EventTimes.StepCount::recordCount)
+                .sum())
+        .isEqualTo(events.getRecords().size());
   }
 
   @ParameterizedTest(name = "seed {0}")

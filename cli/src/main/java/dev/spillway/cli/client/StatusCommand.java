@@ -63,6 +63,14 @@ public final class StatusCommand extends ClientCommand {
                 "skipped: %s lost changes of table %s; load its rows again%n",
                 table.path("skipped_change_count"), table.path("name").asText());
       }
+      if (table.hasNonNull("watermark_mode")) {
+        getOutput()
+            .printf(
+                "watermark: table %s, %s (%s)%n",
+                table.path("name").asText(),
+                table.path("watermark").asText("none"),
+                table.path("watermark_mode").asText());
+      }
       if (table.hasNonNull("refusal_reason")) {
         getOutput().println("refused: " + table.path("refusal_reason").asText());
       }
@@ -81,6 +89,14 @@ public final class StatusCommand extends ClientCommand {
         List.of("VIEW", "TABLE", "WINDOW", "SIZE_MS", "STEP_MS", "ROWS", "STATE_BYTES", "STAGES"),
         catalog.path("views"),
         view -> formatView(view, status));
+    for (JsonNode view : status.path("views")) {
+      if (view.path("late_event_count").asLong() > 0) {
+        getOutput()
+            .printf(
+                "late: %s events of view %s; see dead_letters%n",
+                view.path("late_event_count"), view.path("name").asText());
+      }
+    }
     for (JsonNode view : status.path("waiting_views")) {
       getOutput().printf("on node %s: %s%n", view.path("node"), view.path("message").asText());
     }

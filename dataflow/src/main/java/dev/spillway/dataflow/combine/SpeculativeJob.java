@@ -4,7 +4,6 @@ import dev.spillway.dataflow.routing.Job;
 import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.engine.Partials;
-import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
@@ -56,7 +55,7 @@ final class SpeculativeJob implements JobListener {
 
   /** The job has rejected no event, and a later arrival time would not either. */
   private boolean hasSameSteps(InputChunk committedChunk) {
-    return plan.views().stream().noneMatch(Collector::isCollector)
+    return plan.table().watermark().isEmpty()
         || (committedChunk.watermarkMillis() == chunk.watermarkMillis()
             && committedChunk.arrivalMillis() >= chunk.arrivalMillis());
   }

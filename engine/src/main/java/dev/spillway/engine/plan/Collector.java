@@ -47,14 +47,20 @@ public final class Collector {
     return create(view, getNextId(view.id()), 0, Long.MAX_VALUE);
   }
 
-  /** Returns a copy of {@code collector} whose span ends at {@code endMillis} at the latest. */
-  public static ViewDefinition endAt(ViewDefinition collector, long endMillis) {
+  /** Returns a copy of {@code collector} whose span is within the two bounds. */
+  public static ViewDefinition limitSpan(
+      ViewDefinition collector, long startMillis, long endMillis) {
     StepAssignment span = getAssignment(collector);
     return create(
         collector.withWindow(span.window()),
         collector.id(),
-        span.startMillis(),
+        Math.max(span.startMillis(), startMillis),
         Math.min(span.endMillis(), endMillis));
+  }
+
+  /** Returns whether {@code collector} computes the groups of {@code view}. */
+  public static boolean collects(ViewDefinition collector, ViewDefinition view) {
+    return collector.withWindow(getAssignment(collector).window()).hasSameAggregate(view);
   }
 
   public static boolean isCollector(ViewDefinition view) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,10 +14,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -82,12 +86,7 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
         partitions.stream()
             .collect(
                 Collectors.toMap(
-                    partition ->
-                        new TopicPartition(
-                            HexFormat.of()
-                                .toHexDigits(resolver.computeSourceId(partition, topicId)),
-                            0),
-                    partition -> partition));
+                    partition -> createKey(partition, topicId), partition -> partition));
     var request = new ListConsumerGroupOffsetsSpec().topicPartitions(partitionsByKey.keySet());
     Map<TopicPartition, OffsetAndMetadata> positions =
         awaitResult(
@@ -122,6 +121,48 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
         .get(TopicConfig.CLEANUP_POLICY_CONFIG)
         .value()
         .contains(TopicConfig.CLEANUP_POLICY_COMPACT);
+  }
+
+  /** Returns the offsets up to which the task's consumer could read now. */
+  Map<TopicPartition, Long> readEndOffsets(List<TopicPartition> partitions) {
+    String isolation =
+        consumerSettings
+            .getOrDefault(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_uncommitted")
+            .toString();
+    var result =
+        source.listOffsets(
+            partitions.stream()
+                .collect(
+                    Collectors.toMap(partition -> partition, partition -> OffsetSpec.latest())),
+            new ListOffsetsOptions(IsolationLevel.valueOf(isolation.toUpperCase(Locale.ROOT))));
+    return awaitResult(result.all(), "the end offsets").entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
+  }
+
+  /** Returns false if the table of {@code topic} does not exist, or has no WATERMARK. */
+  boolean commitCopiedTimes(String topic, Map<TopicPartition, Long> copiedMillisByPartition) {
+    String table = tableNameResolver.apply(topic);
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    // The id omits that of the topic, so that the watermark does not wait for a deleted one.
+    copiedMillisByPartition.forEach(
+        (partition, millis) ->
+            offsets.put(createKey(partition, Uuid.ZERO_UUID), new OffsetAndMetadata(millis)));
+    try {
+      awaitResult(
+          target.alterConsumerGroupOffsets(GROUP_PREFIX + table, offsets).all(),
+          "the watermark of the table " + table);
+      return true;
+    } catch (ConnectException e) {
+      if (e.getCause() instanceof GroupIdNotFoundException) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private TopicPartition createKey(TopicPartition partition, Uuid topicId) {
+    return new TopicPartition(
+        HexFormat.of().toHexDigits(resolver.computeSourceId(partition, topicId)), 0);
   }
 
   private long readOffset(TopicPartition partition, OffsetSpec spec) {

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.connect.errors.ConnectException;
 
 /**
@@ -100,6 +101,21 @@ final class SourceReader implements AutoCloseable {
       return List.of();
     }
     return takeNewRecords();
+  }
+
+  /**
+   * Returns, by partition, the offset before which {@link #readRecords} has returned all records.
+   */
+  Map<TopicPartition, Long> getReadOffsets() {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : openConsumer.map(Consumer::assignment).orElse(Set.of())) {
+      try {
+        offsets.put(partition, openConsumer.orElseThrow().position(partition, Duration.ZERO));
+      } catch (TimeoutException e) {
+        // The consumer is still validating the position.
+      }
+    }
+    return offsets;
   }
 
   private List<IdentifiedRecord> takeNewRecords() {

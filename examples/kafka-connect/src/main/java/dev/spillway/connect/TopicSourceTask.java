@@ -11,6 +11,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.connect.data.Schema;
@@ -36,6 +37,8 @@ public final class TopicSourceTask extends SourceTask {
   private StartResolver resolver;
   private KafkaClusters clusters;
   private SourceReader reader;
+  private ProgressReporter reporter;
+  private final CopyProgress progress = new CopyProgress();
 
   @Override
   public String version() {
@@ -68,13 +71,12 @@ public final class TopicSourceTask extends SourceTask {
             createAdmin(config, "target."),
             resolver,
             this::getTableName);
-    reader =
-        new SourceReader(
-            config.getList("task.assigned.partitions").stream()
-                .map(TopicSourceTask::parsePartition)
-                .collect(Collectors.toSet()),
-            clusters,
-            System::nanoTime);
+    Set<TopicPartition> partitions =
+        config.getList("task.assigned.partitions").stream()
+            .map(TopicSourceTask::parsePartition)
+            .collect(Collectors.toSet());
+    reader = new SourceReader(partitions, clusters, System::nanoTime);
+    reporter = new ProgressReporter(clusters, progress, partitions);
   }
 
   private String getTableName(String topic) {
@@ -109,7 +111,17 @@ public final class TopicSourceTask extends SourceTask {
   @Override
   public synchronized List<SourceRecord> poll() throws InterruptedException {
     try {
-      return reader.readRecords(POLL_TIMEOUT).stream().map(this::convertRecord).toList();
+      reporter.start();
+      List<IdentifiedRecord> records = reader.readRecords(POLL_TIMEOUT);
+      Map<TopicPartition, Long> sentOffsets = new HashMap<>();
+      records.stream()
+          .map(IdentifiedRecord::record)
+          .forEach(
+              record ->
+                  sentOffsets.put(
+                      new TopicPartition(record.topic(), record.partition()), record.offset() + 1));
+      progress.addPoll(sentOffsets, reader.getReadOffsets());
+      return records.stream().map(this::convertRecord).toList();
     } catch (RetriableException e) {
       // Connect polls again at once.
       Thread.sleep(POLL_TIMEOUT.toMillis());
@@ -119,6 +131,15 @@ public final class TopicSourceTask extends SourceTask {
     } catch (KafkaException e) {
       throw new RetriableException("cannot read from the source cluster " + clusterAlias, e);
     }
+  }
+
+  @Override
+  public void commitRecord(SourceRecord record, RecordMetadata metadata) {
+    Map<String, ?> source = record.sourcePartition();
+    progress.acknowledge(
+        new TopicPartition(
+            String.valueOf(source.get("topic")), (int) RecordId.getNumber(source, "partition")),
+        RecordId.parseSourceOffset(record.sourceOffset()).offset());
   }
 
   private SourceRecord convertRecord(IdentifiedRecord identified) {
@@ -143,6 +164,9 @@ public final class TopicSourceTask extends SourceTask {
   /** Connect also calls this after a failure of {@link #start}. */
   @Override
   public synchronized void stop() {
+    if (reporter != null) {
+      reporter.close();
+    }
     if (clusters != null) {
       clusters.close();
     }

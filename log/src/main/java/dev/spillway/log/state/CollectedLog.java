@@ -40,6 +40,9 @@ public final class CollectedLog {
   private final CompactionPolicy policy = new CompactionPolicy(Long.MAX_VALUE);
   private @Nullable Compaction compaction;
 
+  /** Counts the collectors of its view from 1. It is 0 until the log is among them. */
+  private long number;
+
   /** The compaction drops the steps before this time. */
   private long compactedStepMillis;
 
@@ -53,6 +56,14 @@ public final class CollectedLog {
     this.output = output;
   }
 
+  long getNumber() {
+    return number;
+  }
+
+  void setNumber(long number) {
+    this.number = number;
+  }
+
   OutputState getOutput() {
     return output;
   }
@@ -64,6 +75,14 @@ public final class CollectedLog {
 
   StepAssignment getAssignment() {
     return Collector.getAssignment(getCollector());
+  }
+
+  /** Narrows the span of the collector, for all slices that begin from now on. */
+  void limitSpan(long startMillis, long endMillis) {
+    output.mapViews(collector -> Collector.limitSpan(collector, startMillis, endMillis));
+    for (PendingWindow window : output.getPendingWindows().values()) {
+      ((ViewWindow) window).setVersionOfSameStages(output.getVersion(window.startMillis()));
+    }
   }
 
   /** Returns the least watermark of the input that is not in the segments, or the highest long. */
@@ -200,6 +219,7 @@ public final class CollectedLog {
       stepsByChunkId.put(chunkId, new StepRange(reader.readVarLong(), reader.readVarLong()));
     }
     policy.restore(reader);
+    number = reader.readVarLong();
     compactedStepMillis = reader.readVarLong();
     deletedStepMillis = reader.readVarLong();
     if (reader.readBoolean()) {
@@ -213,6 +233,7 @@ public final class CollectedLog {
       writer.writeVarLong(getSteps(chunkId).firstMillis).writeVarLong(getSteps(chunkId).lastMillis);
     }
     policy.writeTo(writer);
+    writer.writeVarLong(number);
     writer.writeVarLong(compactedStepMillis).writeVarLong(deletedStepMillis);
     writer.writeOptional(findCompaction(), Compaction::writeSpanAndProgress);
   }

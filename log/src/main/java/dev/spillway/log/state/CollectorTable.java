@@ -5,8 +5,6 @@ import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.Window;
-import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,11 +20,6 @@ import java.util.stream.Stream;
  *
  * <p>Collectors are views by arrival time, so a {@link CatalogSwitch} changes them like any other.
  * It sees a <em>scan catalog</em>, in which they stand for their views.
- *
- * <p>The invariant: a collector's span of event time starts after the time of every event that the
- * collector will not read. So no step lacks an event. For example, a view gets another aggregate at
- * 12:00:00, and earlier events can have times up to 12:01:00. The steps until then keep the old
- * collector, which ends when they are published.
  */
 final class CollectorTable {
   private final Map<Integer, TableInput> tables;
@@ -48,11 +41,12 @@ final class CollectorTable {
     int id = output.getId().definitionId();
     outputs.put(id, output);
     List<CollectedLog> logs = getSteps(id).getLogs();
-    logs.add(output.findCollectedLog().orElseThrow());
-    logs.sort(
-        Comparator.comparingLong((CollectedLog log) -> log.getAssignment().startMillis())
-            .thenComparingLong(log -> log.getAssignment().endMillis())
-            .thenComparingInt(log -> log.getCollector().id()));
+    CollectedLog log = output.findCollectedLog().orElseThrow();
+    if (log.getNumber() == 0) {
+      log.setNumber(logs.isEmpty() ? 1 : logs.getLast().getNumber() + 1);
+    }
+    logs.add(log);
+    logs.sort(Comparator.comparingLong(CollectedLog::getNumber));
   }
 
   void removeOutput(CollectedLog log) {
@@ -91,17 +85,13 @@ final class CollectorTable {
   Catalog planScanCatalog(Catalog current, Catalog next) {
     List<ViewDefinition> collectors = new ArrayList<>();
     for (ViewDefinition view : listKeptViews(current, next)) {
-      EventSteps steps = getSteps(view.id());
-      long endMillis =
-          hasSameAggregate(view, current, next)
-              ? Long.MAX_VALUE
-              : planSwitchMillis(steps, view, next);
-      for (CollectedLog log : steps.getLogs()) {
-        // Only a table without input can lose the columns of a collector, whose span is then empty.
+      for (CollectedLog log : getSteps(view.id()).getLogs()) {
+        // Only a table without input can lose the columns of a collector.
         ViewDefinition collector =
             rebind(log.getCollector(), current, next)
-                .orElseGet(() -> Collector.create(view, log.getCollector().id(), 0, 0));
-        collectors.add(Collector.endAt(collector, endMillis));
+                .orElseGet(
+                    () -> Collector.create(view, log.getCollector().id(), 0, Long.MAX_VALUE));
+        collectors.add(collector);
       }
     }
     return replaceViews(next, collectors);
@@ -145,17 +135,14 @@ final class CollectorTable {
     for (ViewDefinition view : listKeptViews(current, next)) {
       List<CollectedLog> logs = getSteps(view.id()).getLogs();
       TableDefinition table = next.findTable(view.tableId()).orElseThrow();
-      boolean hasNewAggregate = !hasSameAggregate(view, current, next);
-      boolean hasNewColumns = !table.extendsColumnsOf(current.findTable(table.id()).orElseThrow());
-      if (hasInput(table)
-          && ((hasNewAggregate && hasNewColumns)
-              || logs.stream()
-                  .anyMatch(log -> rebind(log.getCollector(), current, next).isEmpty()))) {
+
+      if (Objects.requireNonNull(tables.get(table.id())).hasEventTimes()
+          && logs.stream().anyMatch(log -> rebind(log.getCollector(), current, next).isEmpty())) {
         return Optional.of(
             "the open windows of view %s need the present columns of table %s; replace the view first and the table once that has taken effect, or drop the view in a separate script"
                 .formatted(view.name(), table.name()));
       }
-      if (hasNewAggregate && logs.size() >= Collector.MAX_NUMBER) {
+      if (!hasSameAggregate(view, current, next) && logs.size() >= Collector.MAX_NUMBER) {
         return Optional.of(
             "view %s has %d replacements that have not taken effect; wait for them"
                 .formatted(view.name(), logs.size() - 1));
@@ -179,99 +166,5 @@ final class CollectorTable {
     return rebind(current.findScan(view.id()).orElseThrow(), current, next)
         .filter(view::hasSameAggregate)
         .isPresent();
-  }
-
-  private boolean hasInput(TableDefinition table) {
-    TableInput input = Objects.requireNonNull(tables.get(table.id()));
-    return input.getLastSliceEnd() > 0 || input.getWatermark().getMillis() > 0;
-  }
-
-  /**
-   * Returns an event time after that of all events that a new collector will not read, or 0 if
-   * there are none.
-   */
-  long getEarliestStart(TableDefinition table) {
-    TableInput input = Objects.requireNonNull(tables.get(table.id()));
-    long horizonMillis =
-        input.getEarliestSwitchMillis() + Collector.WINDOW_MILLIS + table.getMaxLeadMillis();
-    Watermark watermark = input.getWatermark();
-    return hasInput(table)
-        ? Math.max(horizonMillis, Math.max(watermark.getHorizonMillis(), watermark.getMillis()))
-        : 0;
-  }
-
-  /** Returns the step boundary from which a view can have another aggregate. */
-  private long planSwitchMillis(EventSteps steps, ViewDefinition view, Catalog next) {
-    return findFreeBoundary(
-        steps.getOutput(), getEarliestStart(next.findTable(view.tableId()).orElseThrow()));
-  }
-
-  /** Returns the first step boundary from {@code minMillis} after which no step has an interval. */
-  private static long findFreeBoundary(OutputState output, long minMillis) {
-    long freeMillis = Math.max(minMillis, output.getWindowStart(output.getClockMillis(0)));
-    freeMillis = Math.max(freeMillis, output.getNextWindowStart());
-    if (!output.getPendingWindows().isEmpty()) {
-      freeMillis =
-          Math.max(freeMillis, output.getPendingWindows().lastEntry().getValue().endMillis());
-    }
-    Map.Entry<Long, OutputState.Version> latest = output.getLatestVersion();
-    return freeMillis <= latest.getKey()
-        ? latest.getKey()
-        : latest.getValue().alignEnd(freeMillis - 1);
-  }
-
-  /** Returns the first time from {@code minMillis} at which a new view can start. */
-  static long alignFirstStart(Window window, long minMillis) {
-    long stepEndMillis = window.getStepEnd(minMillis - 1);
-    long secondEndMillis = Math.ceilDiv(minMillis, StageGraph.PANE_MILLIS) * StageGraph.PANE_MILLIS;
-    return window.isLong() ? Math.min(stepEndMillis, secondEndMillis) : stepEndMillis;
-  }
-
-  /** Returns the output of a new view by event time. */
-  OutputState createViewOutput(ViewDefinition view, OutputState.Version version, Catalog catalog) {
-    long startMillis = getEarliestStart(catalog.findTable(view.tableId()).orElseThrow());
-    startMillis = startMillis == 0 ? 0 : alignFirstStart(view.window(), startMillis);
-    return new OutputState(
-        view.getOutputId(), view.name(), version.withStateStart(startMillis), startMillis);
-  }
-
-  /**
-   * Schedules the definition of a view by event time, after the {@link CatalogSwitch} of its
-   * collectors. Returns the collector that it lacks.
-   */
-  Optional<ViewDefinition> applyView(
-      ViewDefinition view, ClusterSettings settings, int entryVersion) {
-    EventSteps steps = getSteps(view.id());
-    OutputState output = steps.getOutput();
-    OutputState.Version latest = output.getLatestVersion().getValue();
-    List<CollectedLog> logs = steps.getLogs();
-    if (logs.isEmpty()) {
-      return Optional.of(
-          Collector.create(
-              view, Collector.getNextId(view.id()), output.getNextWindowStart(), Long.MAX_VALUE));
-    }
-    long endMillis = logs.getLast().getAssignment().endMillis();
-    boolean keepsAggregate = endMillis == Long.MAX_VALUE;
-    if (!keepsAggregate || !latest.view().orElseThrow().equals(view)) {
-      long switchMillis = keepsAggregate ? findFreeBoundary(output, 0) : endMillis;
-      output.switchVersion(
-          switchMillis,
-          switchMillis,
-          latest
-              .createSuccessor(view, settings, entryVersion)
-              .withStateStart(keepsAggregate ? latest.stateStartMillis() : switchMillis));
-    }
-    return keepsAggregate
-        ? Optional.empty()
-        : Optional.of(
-            Collector.create(view, findFreeId(logs.getLast()), endMillis, Long.MAX_VALUE));
-  }
-
-  private int findFreeId(CollectedLog latest) {
-    int id = latest.getCollector().id();
-    while (outputs.containsKey(id)) {
-      id = Collector.getNextId(id);
-    }
-    return id;
   }
 }

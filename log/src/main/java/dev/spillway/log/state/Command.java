@@ -186,6 +186,9 @@ public sealed interface Command {
   /** Raises the greatest event time of a table to that of a committed record. */
   record ReportEventTime(int tableId, long timeMillis) implements Command {}
 
+  /** Passes a Kafka Connect task's report to the {@link SourceBacklog} of a table. */
+  record ReportSourceTimes(int tableId, Map<Long, Long> copiedMillisBySource) implements Command {}
+
   /** Changes nothing. Once it is applied, so is everything that committed before it was sent. */
   record Barrier() implements Command {}
 

@@ -9,6 +9,8 @@ import dev.spillway.engine.plan.ViewDefinition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The encoding of {@link Command}: a tag and the fields. Its version is the enclosing entry's. */
 final class CommandCodec {
@@ -119,6 +121,14 @@ final class CommandCodec {
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.ReportEventTime(int tableId, long timeMillis) ->
           writer.writeByte(104).writeVarInt(tableId).writeVarLong(timeMillis);
+      case Command.ReportSourceTimes(int tableId, Map<Long, Long> times) ->
+          writer
+              .writeByte(105)
+              .writeVarInt(tableId)
+              .writeList(
+                  times.entrySet(),
+                  (entry, target) ->
+                      target.writeLong(entry.getKey()).writeVarLong(entry.getValue()));
       case Command.Barrier() -> writer.writeByte(13);
       case Command.ArchiveResults archive -> {
         writer
@@ -253,6 +263,13 @@ final class CommandCodec {
           new Command.ReportLoadedState(
               reader.readVarInt(), reader.readVarInt(), StateHolders.readRanges(reader));
       case 104 -> new Command.ReportEventTime(reader.readVarInt(), reader.readVarLong());
+      case 105 ->
+          new Command.ReportSourceTimes(
+              reader.readVarInt(),
+              reader.readList(input -> Map.entry(input.readLong(), input.readVarLong())).stream()
+                  .collect(
+                      Collectors.toMap(
+                          Map.Entry::getKey, Map.Entry::getValue, Math::max, TreeMap::new)));
       case 13 -> new Command.Barrier();
       case 20, 74 ->
           new Command.ArchiveResults(

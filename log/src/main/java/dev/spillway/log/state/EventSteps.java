@@ -40,6 +40,14 @@ public final class EventSteps {
   /** By the start of a closed step with input, when it and those up to the next key closed. */
   private final NavigableMap<Long, Long> closeMillisByStart = new TreeMap<>();
 
+  /**
+   * The counts of the latest collector while its start is provisional. See {@link CollectorStart}.
+   */
+  private final NavigableMap<Long, StepCount> provisionalCounts = new TreeMap<>();
+
+  /** The arrival time up to which input must be processed to settle that start, or 0. */
+  private long checkMillis;
+
   private long sealedMillis;
 
   /**
@@ -136,6 +144,31 @@ public final class EventSteps {
     return isStarted;
   }
 
+  Optional<Long> findCheckMillis() {
+    return checkMillis == 0 ? Optional.empty() : Optional.of(checkMillis);
+  }
+
+  /** Returns the highest watermark that its table may have now. */
+  long getMaxWatermark() {
+    return checkMillis == 0 ? Long.MAX_VALUE : logs.getLast().getAssignment().startMillis() - 1;
+  }
+
+  void beginCheck(long inputEndMillis) {
+    checkMillis = inputEndMillis;
+  }
+
+  /** Gives the steps from {@code startMillis} to the latest collector. */
+  void endCheck(long startMillis) {
+    removeCountsFrom(startMillis);
+    countsByStart.putAll(provisionalCounts.tailMap(startMillis));
+    provisionalCounts.clear();
+    checkMillis = 0;
+  }
+
+  void removeCountsFrom(long startMillis) {
+    countsByStart.tailMap(startMillis).clear();
+  }
+
   /** Takes over the next window of a collector, which must be complete. */
   EventTimes addWindow(CollectedLog log, PendingWindow window) {
     if (window.isSkipped()) {
@@ -149,7 +182,17 @@ public final class EventSteps {
     }
     log.addSegment(window);
     EventTimes times = window.getResult(0).getLast().header().steps().orElseThrow().eventTimes();
-    times.steps().forEach(this::addCounts);
+    boolean isProvisional = checkMillis != 0 && log.equals(logs.getLast());
+    for (StepCount counts : times.steps()) {
+      // The span can have been wider in the window's slices.
+      if (isProvisional) {
+        provisionalCounts.merge(counts.startMillis(), counts, StepCount::add);
+      } else if (checkMillis != 0 && counts.startMillis() > getMaxWatermark()) {
+        countsByStart.merge(counts.startMillis(), counts, StepCount::add);
+      } else if (log.getAssignment().contains(counts.startMillis())) {
+        addCounts(counts);
+      }
+    }
     lateCount += times.lateCount();
     return times;
   }
@@ -272,6 +315,10 @@ public final class EventSteps {
     for (int count = reader.readCount(); count > 0; count--) {
       closeMillisByStart.put(reader.readVarLong(), reader.readVarLong());
     }
+    reader
+        .readList(StepCount::readFrom)
+        .forEach(counts -> provisionalCounts.put(counts.startMillis(), counts));
+    checkMillis = reader.readVarLong();
     sealedMillis = reader.readVarLong();
     isStarted = reader.readBoolean();
     lostStartMillis = reader.readVarLong();
@@ -285,6 +332,7 @@ public final class EventSteps {
         .writeList(countsByStart.values(), StepCount::writeTo)
         .writeVarInt(closeMillisByStart.size());
     closeMillisByStart.forEach((start, millis) -> writer.writeVarLong(start).writeVarLong(millis));
+    writer.writeList(provisionalCounts.values(), StepCount::writeTo).writeVarLong(checkMillis);
     writer.writeVarLong(sealedMillis).writeBoolean(isStarted);
     writer.writeVarLong(lostStartMillis).writeVarLong(lostEndMillis).writeVarLong(lateCount);
     writer.writeVarLong(latestDelayMillis);

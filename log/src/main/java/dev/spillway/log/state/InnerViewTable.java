@@ -28,13 +28,13 @@ import java.util.function.Consumer;
 final class InnerViewTable {
   private final Map<Integer, TableInput> tables;
   private final Map<Integer, OutputState> views;
-  private final CollectorTable collectors;
+  
 
   InnerViewTable(
-      Map<Integer, TableInput> tables, Map<Integer, OutputState> views, CollectorTable collectors) {
+      Map<Integer, TableInput> tables, Map<Integer, OutputState> views) {
     this.tables = tables;
     this.views = views;
-    this.collectors = collectors;
+    
   }
 
   /** Returns {@code root} and the outputs of its inner views, also of replaced ones. */
@@ -90,7 +90,7 @@ final class InnerViewTable {
           Math.max(
               earliestMillis,
               root.isByEventTime()
-                  ? collectors.getEarliestStart(table)
+                  ? CollectorStart.getSafeStart(table, Objects.requireNonNull(tables.get(table.id())))
                   : Objects.requireNonNull(tables.get(table.id())).getEarliestSwitchMillis());
     }
     long openMillis = root.isByEventTime() ? 0 : nowMillis;
@@ -121,7 +121,7 @@ final class InnerViewTable {
     for (long previousMillis = 0; previousMillis != startMillis; ) {
       previousMillis = startMillis;
       for (ViewDefinition member : members) {
-        startMillis = CollectorTable.alignFirstStart(member.window(), startMillis);
+        startMillis = CollectorStart.alignFirstStart(member.window(), startMillis);
       }
     }
     return startMillis;

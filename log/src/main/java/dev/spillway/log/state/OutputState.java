@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -482,9 +483,19 @@ final class OutputState {
   /** Applies {@code rebinder} to each version of a view, and returns whether one has changed. */
   boolean rebindVersions(FunctionRebinder rebinder) {
     List<Version> previous = List.copyOf(versions.values());
-    versions.replaceAll(
-        (_, version) -> version.withView(rebinder.rebindView(version.view.orElseThrow())));
+    mapViews(rebinder::rebindView);
     return !previous.equals(List.copyOf(versions.values()));
+  }
+
+  void mapViews(UnaryOperator<ViewDefinition> mapper) {
+    versions.replaceAll((_, version) -> version.withView(mapper.apply(version.view.orElseThrow())));
+  }
+
+  /** Lets the latest version, and its state, begin at the later time {@code startMillis}. */
+  void postponeLatestVersion(long startMillis) {
+    Version latest = Objects.requireNonNull(versions.pollLastEntry()).getValue();
+    nextWindowStart = versions.isEmpty() ? startMillis : nextWindowStart;
+    versions.put(startMillis, latest.withStateStart(startMillis));
   }
 
   /**

@@ -341,7 +341,8 @@ public final class SequencerState {
                           definition,
                           previousMillis,
                           timeMillis,
-                          Disruptions.hasOccurred(this, table.id(), previousMillis, previous)));
+                          Disruptions.hasOccurred(this, table.id(), previousMillis, previous),
+                          windows.getMaxWatermark(table.id())));
     }
   }
 
@@ -448,6 +449,12 @@ public final class SequencerState {
       }
       case Command.ReportEventTime(int tableId, long eventMillis) -> {
         windows.findWatermark(tableId).ifPresent(watermark -> watermark.addEventTime(eventMillis));
+        yield true;
+      }
+      case Command.ReportSourceTimes(int tableId, Map<Long, Long> times) -> {
+        windows
+            .findWatermark(tableId)
+            .ifPresent(watermark -> watermark.addSourceTimes(times, timeMillis));
         yield true;
       }
       case Command.Barrier() -> true;

@@ -36,7 +36,10 @@ public final class StateLog {
   private final NavigableMap<Long, StateSegment> segments = new TreeMap<>();
   private final WindowCompactionPlanner planner = new WindowCompactionPlanner();
 
-  /** The ends of the input that an operator has given up. No later window starts before them. */
+  /**
+   * The ends of the input that an operator has given up, or that a restore has lost. No later
+   * window starts before them.
+   */
   private final NavigableSet<Long> restarts = new TreeSet<>();
 
   /** The starts of the incomplete panes, which the steps hold. */
@@ -161,6 +164,13 @@ public final class StateLog {
 
   Stream<Long> streamChunkIds() {
     return segments.values().stream().flatMap(StateSegment::streamChunkIds);
+  }
+
+  /**
+   * Makes the state begin again at the step boundary {@code timeMillis}, which has no interval yet.
+   */
+  void addRestart(long timeMillis) {
+    restarts.add(timeMillis);
   }
 
   /** Returns the latest restart before {@code endMillis}, or 0. */

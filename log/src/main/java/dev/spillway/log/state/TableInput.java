@@ -95,6 +95,13 @@ final class TableInput {
         .allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
   }
 
+  /**
+   * Returns whether it has had input or a watermark, which a new view by event time must follow.
+   */
+  boolean hasEventTimes() {
+    return lastSliceEnd > 0 || watermark.getMillis() > 0;
+  }
+
   Watermark getWatermark() {
     return watermark;
   }

@@ -119,6 +119,11 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
     setVersion(restored);
   }
 
+  /** Takes a version whose merges are those of the present one, so that they go on. */
+  void setVersionOfSameStages(OutputState.Version next) {
+    version = next;
+  }
+
   void setVersion(OutputState.Version next) {
     version = next;
     replaceStages(StageGraph.forWindow(view()));

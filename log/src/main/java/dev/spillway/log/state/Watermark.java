@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.WatermarkDefinition;
+import java.util.Map;
 
 /**
  * The watermark of one table: the lesser of its greatest event time and the arrival time, minus the
@@ -30,6 +31,7 @@ public final class Watermark {
   }
 
   private final ProducerBacklog backlog = new ProducerBacklog();
+  private final SourceBacklog sources = new SourceBacklog();
   private Mode mode = Mode.NO_INPUT;
   private long millis;
   private long greatestMillis;
@@ -43,6 +45,9 @@ public final class Watermark {
   /** No accepted event has a later time than this. */
   private long horizonMillis;
 
+  /** No event has a later time than this, in the input whose dead letters have committed. */
+  private long inputBoundMillis;
+
   /** Returns the watermark, or 0 if there is none yet. */
   public long getMillis() {
     return millis;
@@ -55,6 +60,19 @@ public final class Watermark {
 
   public Mode getMode() {
     return mode;
+  }
+
+  long getInputBoundMillis() {
+    return inputBoundMillis;
+  }
+
+  void raiseInputBound(long timeMillis) {
+    inputBoundMillis = Math.max(inputBoundMillis, timeMillis);
+  }
+
+  /** Takes a report of a Kafka Connect task. */
+  void addSourceTimes(Map<Long, Long> copiedMillisBySource, long nowMillis) {
+    sources.addReport(copiedMillisBySource, nowMillis);
   }
 
   long getHorizonMillis() {
@@ -90,9 +108,14 @@ public final class Watermark {
    *
    * @param previousMillis the time of the previous entry
    * @param isDisrupted whether producers may have been unable to write since then
+   * @param maxMillis the highest value that the table's views allow now
    */
   void update(
-      WatermarkDefinition definition, long previousMillis, long nowMillis, boolean isDisrupted) {
+      WatermarkDefinition definition,
+      long previousMillis,
+      long nowMillis,
+      boolean isDisrupted,
+      long maxMillis) {
     if (activeMillis == 0) {
       return;
     }
@@ -108,10 +131,14 @@ public final class Watermark {
         nowMillis - Math.max(activeMillis, backlog.getDisruptionMillis())
             >= definition.idleTimeoutMillis();
     long targetMillis = isIdle ? nowMillis : Math.min(greatestMillis, nowMillis);
-    mode = backlog.isPending() ? Mode.BACKLOG : isIdle ? Mode.IDLE : Mode.EVENT_TIME;
-    millis =
-        Math.max(
-            millis, Math.min(targetMillis, backlog.getLimitMillis()) - definition.delayMillis());
+    long sourceMillis = sources.update(nowMillis, backlog.getDisruptionMillis());
+    if (sourceMillis < targetMillis - SourceBacklog.USUAL_LAG_MILLIS) {
+      mode = Mode.SOURCE;
+    } else {
+      mode = backlog.isPending() ? Mode.BACKLOG : isIdle ? Mode.IDLE : Mode.EVENT_TIME;
+    }
+    targetMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
+    millis = Math.max(millis, Math.min(maxMillis, targetMillis - definition.delayMillis()));
   }
 
   void restore(WireReader reader) {
@@ -120,12 +147,15 @@ public final class Watermark {
     greatestMillis = reader.readVarLong();
     activeMillis = reader.readVarLong();
     horizonMillis = reader.readVarLong();
+    inputBoundMillis = reader.readVarLong();
+    sources.restore(reader);
     backlog.restore(reader);
   }
 
   void writeTo(WireWriter writer) {
     writer.writeEnum(mode).writeVarLong(millis).writeVarLong(greatestMillis);
-    writer.writeVarLong(activeMillis).writeVarLong(horizonMillis);
+    writer.writeVarLong(activeMillis).writeVarLong(horizonMillis).writeVarLong(inputBoundMillis);
+    sources.writeTo(writer);
     backlog.writeTo(writer);
   }
 }

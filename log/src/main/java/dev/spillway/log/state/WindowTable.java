@@ -13,6 +13,7 @@ import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -59,7 +60,7 @@ public final class WindowTable {
   private final NavigableMap<Integer, OutputState> keyedTables = new TreeMap<>();
 
   private final CollectorTable collectors = new CollectorTable(tables, views);
-  private final InnerViewTable innerViews = new InnerViewTable(tables, views, collectors);
+  private final InnerViewTable innerViews = new InnerViewTable(tables, views);
   private final DroppedOffsets droppedOffsets = new DroppedOffsets();
   private final Set<Slice> slices = new LinkedHashSet<>();
   private final List<Slice> openSlices = new ArrayList<>();
@@ -155,6 +156,23 @@ public final class WindowTable {
    */
   public Catalog getScanCatalog() {
     return scanCatalog;
+  }
+
+  /** Returns the highest watermark that the views of a table allow now. */
+  long getMaxWatermark(int tableId) {
+    return eventSteps.stream()
+        .filter(steps -> steps.getTableId() == tableId)
+        .mapToLong(EventSteps::getMaxWatermark)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private CollectorStart planStart(int tableId, long nowMillis) {
+    return new CollectorStart(
+        catalog.findTable(tableId).orElseThrow(),
+        Objects.requireNonNull(tables.get(tableId)),
+        Objects.requireNonNull(deadLetters.get(tableId)),
+        nowMillis);
   }
 
   /** Returns the rows of a keyed table. */
@@ -290,6 +308,14 @@ public final class WindowTable {
   /** Takes a new lost interval out of the windows of all views. */
   void applyLostHistory() {
     listOutputs().forEach(output -> output.setLostHistory(results.getLostHistory()));
+    // Lost events that are sent again reach their steps, so only the running state begins again.
+    long endMillis = results.getLostHistory().intervals().getLast().endMillis();
+    for (EventSteps steps : eventSteps) {
+      steps
+          .getOutput()
+          .findStateLog()
+          .ifPresent(log -> log.addRestart(steps.getOutput().getWindowEnd(endMillis - 1)));
+    }
   }
 
   /** Returns whether a dropped view with the name of this one had a gap at {@code offset}. */
@@ -338,6 +364,7 @@ public final class WindowTable {
       long nowMillis,
       int entryVersion,
       StateListener listener) {
+    catalog.tables().forEach(this::forgetEventTimes);
     this.catalog = catalog;
     for (TableDefinition table : catalog.tables()) {
       if (tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
@@ -363,10 +390,10 @@ public final class WindowTable {
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
-        if (view.isDerived()) {
-          innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
-        } else if (view.window().isByEventTime()) {
-          putOutput(collectors.createViewOutput(view, version, catalog));
+if (view.isDerived()) {
+innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
+} else if (view.window().isByEventTime()) {
+putOutput(planStart(view.tableId(), nowMillis).createOutput(view, version));
         } else {
           startView(view, settings, nowMillis, entryVersion);
         }
@@ -374,13 +401,12 @@ public final class WindowTable {
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
       }
-      if (view.isByEventTime()) {
-        innerViews.switchByEventTime(view, settings, entryVersion);
-        for (ViewDefinition scan : view.listScans()) {
-          collectors
-              .applyView(scan, settings, entryVersion)
-              .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
-        }
+if (view.isByEventTime()) {
+innerViews.switchByEventTime(view, settings, entryVersion);
+for (ViewDefinition scan : view.listScans()) {
+planStart(scan.tableId(), nowMillis).applyView(collectors.getSteps(scan.id()), scan, settings, entryVersion)
+.ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+}
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
@@ -402,6 +428,23 @@ public final class WindowTable {
       }
     }
     indexViews();
+  }
+
+  /** The input before a new or changed WATERMARK column can have any time that was accepted. */
+  private void forgetEventTimes(TableDefinition next) {
+    TableInput input = tables.get(next.id());
+    boolean keepsTime =
+        catalog
+            .findTable(next.id())
+            .filter(next::extendsColumnsOf)
+            .flatMap(TableDefinition::watermark)
+            .map(WatermarkDefinition::time)
+            .equals(next.watermark().map(WatermarkDefinition::time));
+    if (input != null && input.hasEventTimes() && !keepsTime) {
+      input
+          .getWatermark()
+          .raiseInputBound(input.getEarliestSwitchMillis() + next.getMaxLeadMillis());
+    }
   }
 
   /** Adds the output of a view by arrival time. */
@@ -592,6 +635,10 @@ public final class WindowTable {
    * until it is published, as any other does.
    */
   void skipInterval(PendingInterval interval) {
+    if (interval instanceof DeadLetterWindow window) {
+      raiseInputBound(
+          window, findWatermark(window.tableId()).map(Watermark::getHorizonMillis).orElse(0L));
+    }
     findEventSteps(interval.outputId())
         .ifPresent(steps -> steps.getLogs().forEach(log -> log.cancelCompaction(chunks)));
     releaseChunks(interval.skip());
@@ -750,6 +797,11 @@ public final class WindowTable {
       return false;
     }
     result.chunk().ifPresent(chunk -> chunks.add(chunk, 1));
+    if (interval instanceof DeadLetterWindow window) {
+      header
+          .steps()
+          .ifPresent(steps -> raiseInputBound(window, steps.eventTimes().greatestMillis()));
+    }
     if (interval.hasResult(header.group())) {
       releaseAbandonedChunks(interval, nodes);
       releaseChunks(interval.checkResults());
@@ -762,6 +814,10 @@ public final class WindowTable {
       }
     }
     return true;
+  }
+
+  private void raiseInputBound(DeadLetterWindow window, long timeMillis) {
+    findWatermark(window.tableId()).ifPresent(watermark -> watermark.raiseInputBound(timeMillis));
   }
 
   /** The dead letters of a view are published with those of its table in the same second. */
@@ -837,6 +893,10 @@ public final class WindowTable {
       publishWindows(output, nowMillis, listener);
     }
     for (EventSteps steps : eventSteps) {
+      if (steps.findCheckMillis().isPresent()
+          && planStart(steps.getTableId(), nowMillis).trySettle(steps)) {
+        indexViews();
+      }
       steps.seal(findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.

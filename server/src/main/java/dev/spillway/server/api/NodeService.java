@@ -73,6 +73,9 @@ public interface NodeService {
   /** Returns the positions that a table has for {@code sourceIds}, after all earlier commits. */
   CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(int tableId, Set<Long> sourceIds);
 
+  /** Commits the times up to which Kafka Connect has copied source partitions, by their id. */
+  CompletableFuture<Boolean> reportSourceTimes(int tableId, Map<Long, Long> copiedMillisBySource);
+
   /** Records for the status that a batch was rejected because a retry could be counted twice. */
   void countNonIdempotentBatch(int tableId, String clientId);
 

@@ -19,6 +19,7 @@ import dev.spillway.server.kafka.metadata.TopicAdminHandler;
 import dev.spillway.server.kafka.produce.ProduceHandler;
 import dev.spillway.server.kafka.produce.ProducerThrottle;
 import dev.spillway.server.kafka.produce.SourcePositionHandler;
+import dev.spillway.server.kafka.produce.SourceTimeHandler;
 import dev.spillway.server.kafka.sasl.SaslHandler;
 import dev.spillway.server.kafka.wire.ApiDispatcher;
 import dev.spillway.server.kafka.wire.ConcurrencyLimiter;
@@ -169,7 +170,8 @@ public final class KafkaServer implements AutoCloseable {
     dispatcher.addRoute(ApiKeys.LEAVE_GROUP, 5, membership::leaveGroup);
     dispatcher.addRoute(
         ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1, new ConsumerHeartbeatHandler(coordinator, cache));
-    dispatcher.addRoute(ApiKeys.OFFSET_COMMIT, 9, offsets::commitOffsets);
+    dispatcher.addRoute(
+        ApiKeys.OFFSET_COMMIT, 9, new SourceTimeHandler(node, offsets::commitOffsets));
     dispatcher.addRoute(
         ApiKeys.OFFSET_FETCH,
         7,

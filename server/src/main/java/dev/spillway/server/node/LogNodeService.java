@@ -197,6 +197,12 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
+  public CompletableFuture<Boolean> reportSourceTimes(
+      int tableId, Map<Long, Long> copiedMillisBySource) {
+    return access.submit(new Command.ReportSourceTimes(tableId, copiedMillisBySource));
+  }
+
+  @Override
   public void countNonIdempotentBatch(int tableId, String clientId) {
     rejections.countNonIdempotentBatch(tableId, clientId);
   }

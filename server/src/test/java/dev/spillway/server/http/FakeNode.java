@@ -301,6 +301,12 @@ final class FakeNode implements NodeService {
   }
 
   @Override
+  public CompletableFuture<Boolean> reportSourceTimes(
+      int tableId, Map<Long, Long> copiedMillisBySource) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
       int tableId, Set<Long> sourceIds) {
     throw new UnsupportedOperationException();

@@ -273,6 +273,12 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> reportSourceTimes(
+        int tableId, Map<Long, Long> copiedMillisBySource) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Map<Long, SourcePosition>> getSourcePositions(
         int tableId, Set<Long> sourceIds) {
       return completedFuture(sourcePositions);

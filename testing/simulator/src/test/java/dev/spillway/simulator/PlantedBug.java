@@ -110,7 +110,35 @@ enum PlantedBug {
       "log.consensus.LogComparison",
       "isSufficient",
       prepend(code -> code.iconst_1().ireturn()),
-      "NoStaleState");
+      "NoStaleState"),
+  /** A step closes while slices with an earlier watermark can still add to it. */
+  STEP_CLOSED_BEFORE_ITS_INPUT(
+      "log.state.CollectedLog",
+      "getPendingWatermark",
+      prepend(code -> code.loadConstant(Long.MAX_VALUE).lreturn()),
+      "EventTimeResults",
+      Scenario.FIRST_EVENT_TIME_SEED),
+  /** Executors do not get the watermark, so a late event is in no window and is no dead letter. */
+  LATE_EVENT_ACCEPTED(
+      "engine.StepAssigner",
+      "startTask",
+      prepend(code -> code.lconst_0().lstore(1)),
+      "EventTimeResults",
+      Scenario.FIRST_EVENT_TIME_SEED),
+  /** The watermark follows an event from the future, instead of the arrival time. */
+  FUTURE_EVENT_CLOSES_STEPS(
+      "log.state.Watermark",
+      "update",
+      prependToCall("min", code -> code.pop2().loadConstant(Long.MAX_VALUE)),
+      "EventTimeResults",
+      Scenario.FIRST_EVENT_TIME_SEED),
+  /** A new or replaced view ignores the times of the events that arrived before it. */
+  START_BEFORE_EARLIER_EVENTS(
+      "log.state.Watermark",
+      "getInputBoundMillis",
+      prepend(code -> code.lconst_0().lreturn()),
+      "EventTimeResults",
+      Scenario.FIRST_EVENT_TIME_SEED);
 
   final String className;
   final String methodName;

@@ -101,6 +101,28 @@ public final class MetricsApi {
         (table, callback) -> callback.call(table.delayMillis() / 1e3, table.name()),
         "table");
     addTableGauge(
+        "table_watermark_seconds",
+        "The watermark of a table with a view by event time, since the epoch.",
+        (table, callback) ->
+            table
+                .watermark()
+                .filter(watermark -> watermark.timeMillis() > 0)
+                .ifPresent(watermark -> callback.call(watermark.timeMillis() / 1e3, table.name())),
+        "table");
+    CounterWithCallback.builder()
+        .name("spillway_cluster_late_events_total")
+        .help("Events of a view by event time whose step had closed.")
+        .labelNames("view")
+        .callback(
+            callback ->
+                findStatus().stream()
+                    .flatMap(status -> status.views().stream())
+                    .forEach(
+                        view ->
+                            view.lateEventCount()
+                                .ifPresent(count -> callback.call((double) count, view.name()))))
+        .register(registry);
+    addTableGauge(
         "table_refusing",
         "1 for each cause for which a node refuses the table's input.",
         (table, callback) ->

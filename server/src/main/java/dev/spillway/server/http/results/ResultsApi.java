@@ -182,6 +182,8 @@ public final class ResultsApi {
     ViewState state = loadState(view);
     WindowRange range = state.range();
     StreamGaps gaps = state.gaps();
+    // Its windows continue through the time that a restore has lost.
+    boolean isByEventTime = view.window().isByEventTime();
     Optional<EventId> lastId = EventId.findResumePosition(request, view.id());
     lastId.ifPresent(id -> gaps.checkWindowPosition(id.position(), id.sinceMillis()));
     Optional<Long> position = lastId.map(EventId::position);
@@ -189,8 +191,9 @@ public final class ResultsApi {
       position = Optional.of(range.startMillis());
     } else if (position.isEmpty()) {
       position = request.findTimeParameter("from");
-      position.ifPresent(gaps::checkStartTime);
+      position.filter(_ -> !isByEventTime).ifPresent(gaps::checkStartTime);
     }
+    long startMillis = position.orElse(range.endMillis());
     return new WindowCursor(
         view.id(),
         gaps.getHistoryId(),
@@ -199,7 +202,7 @@ public final class ResultsApi {
           Subscription.checkUnexpired(request.getUser());
           return previous.updateDefinition(node.getCluster().catalog(), request);
         },
-        gaps.skipLostTime(position.orElse(range.endMillis())),
+        isByEventTime ? startMillis : gaps.skipLostTime(startMillis),
         range);
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * hexadecimal digits, and its metadata is {@code GENERATION,CHECKSUM}.
  */
 public final class SourcePositionHandler implements ApiHandler {
-  private static final String GROUP_PREFIX = "__spillway_sources:";
+  static final String GROUP_PREFIX = "__spillway_sources:";
 
   private final NodeService node;
   private final ApiHandler groupHandler;

@@ -379,7 +379,9 @@ public final class Schema {
         : 1;
   }
 
-  /** Returns the load of a long run. With event time, a new aggregate takes a minute to apply. */
+  /**
+   * Returns the load of a long run. With event time, a new aggregate can take a minute to apply.
+   */
   int getLongRunMillis() {
     return hasEventTime() ? 75_000 : 20_000;
   }

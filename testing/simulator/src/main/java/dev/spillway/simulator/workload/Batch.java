@@ -82,7 +82,7 @@ public record Batch(int id, List<Event> events, ProducerBatch request) {
           switch (random.nextInt(60)) {
             case 0 -> Event.NO_TIME;
             case 1 -> nowMillis + 3_600_000;
-            case 2 -> nowMillis + random.nextLong(1500);
+            case 2 -> nowMillis + random.nextLong(random.nextInt(4) == 0 ? 12_000 : 1500);
             case 3, 4, 5, 6 -> nowMillis - random.nextLong(5000);
             default -> nowMillis - random.nextLong(EventTimeView.DELAY_MILLIS / 2);
           };

@@ -74,6 +74,49 @@ class KafkaConnectIT {
     }
   }
 
+  /** The table's idle timeout passes, and another producer goes on, while the task is stopped. */
+  @Test
+  void watermarkWaitsForATaskThatLags() throws Exception {
+    String script =
+        """
+        CREATE TABLE %s (millis BIGINT, event_time AS TO_TIMESTAMP_LTZ(millis, 3),
+          WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND)
+        WITH ('scan.watermark.idle-timeout' = '1s');
+        CREATE VIEW %s AS SELECT window_start, COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE %1$s, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end;
+        """
+            .formatted(TABLE, VIEW);
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).withSql(script).withOptions("--max-workers", "0").start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      sendTimedEvents(broker);
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") == 100);
+      }
+
+      sendTimedEvents(broker);
+      long resumeMillis = System.currentTimeMillis() + Long.getLong("connect.lagMillis", 4000);
+      cluster.awaitStatus(status -> System.currentTimeMillis() > resumeMillis);
+      sendTimedEvents(cluster.getBootstrapServers());
+      assertThat(cluster.getStatus().at("/tables/0/watermark_mode").asText()).isEqualTo("source");
+
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        assertThat(EventTable.sumMember(EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= 300), "event_count")).isEqualTo(300);
+      }
+    }
+  }
+
+  private static void sendTimedEvents(String brokers) {
+    try (var producer = EventTable.createProducer(brokers, Map.of("max.in.flight.requests.per.connection", 1))) {
+      for (int id = 0; id < 100; id++) {
+        var _ = producer.send(new ProducerRecord<>(TABLE, "key-" + id, "{\"millis\":" + System.currentTimeMillis() + "}"));
+      }
+    }
+  }
+
   @Test
   void copiedTombstoneDeletesItsRow() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
