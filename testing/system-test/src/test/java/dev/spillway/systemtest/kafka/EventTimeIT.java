@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
+import dev.spillway.systemtest.UdfJar;
+import dev.spillway.systemtest.fault.SlowFunction;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,9 +50,11 @@ class EventTimeIT {
               "CUMULATE(TABLE sales, DESCRIPTOR(sale_time), INTERVAL '1' SECOND, INTERVAL '1' MINUTE)");
   private static final List<String> VIEWS = List.of("seconds", "sliding", "growing");
   private static final int SELLER_COUNT = 7;
+  private static final Map<String, Object> RETRY_SETTINGS =
+      Map.of("delivery.timeout.ms", Integer.MAX_VALUE);
 
   /** The sales that must be in their windows. */
-  private final List<Sale> sales = new CopyOnWriteArrayList<>();
+  private final List<Sale> sales = Collections.synchronizedList(new ArrayList<>());
 
   @TempDir Path directory;
 
@@ -57,8 +65,9 @@ class EventTimeIT {
   }
 
   @Test
-  void historyIsWindowedAndInvalidTimesAreDeadLetters() throws Exception {
+  void historyIsWindowedThroughARestoreAndInvalidTimesAreDeadLetters() throws Exception {
     long startMillis = Instant.parse("2024-03-01T10:00:00Z").toEpochMilli();
+    String backup = directory.resolve("backup").toString();
     try (LocalCluster cluster = defineCluster("1 h").withNodes(1).start();
         var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
       for (int index = 0; index < 200; index++) {
@@ -91,33 +100,95 @@ class EventTimeIT {
               reason -> assertThat(reason).contains("NULL"),
               reason -> assertThat(reason).contains("late event: 2024-03-01T10:00:05Z"));
       assertThat(cluster.getStatus().at("/views/0/late_event_count").asLong()).isOne();
+      assertThat(cluster.send(cluster.createRequest(0, "/metrics")).body())
+          .contains(
+              "late_events_total{view=\"seconds\"} 1", "table_watermark_seconds{table=\"sales\"}");
+      assertThat(runCommand("status", "--url=" + cluster.getHttpUri(0)))
+          .contains(
+              "watermark: table sales, 2024-03-01T10:01:28Z", "late: 1 events of view seconds");
+      runCommand("backup", backup, "--url=" + cluster.getHttpUri(0));
+    }
+
+    // The step of the last sale is still open.
+    Path restored = Files.createDirectory(directory.resolve("restored"));
+    runCommand("restore", backup, "--nodes=1", "--data-dir=" + restored.resolve("cluster"));
+    try (LocalCluster cluster =
+            LocalCluster.builder(restored).withNodes(1).withOptions("--max-workers", "0").start();
+        var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
+      cluster.executeSql(0, "ALTER TABLE sales SET ('scan.watermark.idle-timeout' = '2s')");
+      producer.send(new ProducerRecord<>("sales", addSale(startMillis + 90_100))).get();
+
+      VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, startMillis + 95_000)));
     }
   }
 
   @Test
-  void noEventIsLateAfterAKillOrAnOutageAndAnIdleTableCloses() throws Exception {
+  void noEventIsLateInAnOverloadWithWorkers() throws Exception {
+    String slowView =
+        "CREATE FUNCTION is_known AS '%s.lookUpViewer';".formatted(SlowFunction.class.getName())
+            + VIEW.formatted("slow", SECONDS).replace("GROUP BY", "WHERE is_known(id) GROUP BY");
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory)
+            .withSql(SCRIPT.formatted("4s") + slowView)
+            .withSetting("limits.max-delay-ms", 1000)
+            .withOptions(
+                "--max-workers",
+                "3",
+                "--udf-jar",
+                UdfJar.write(directory, SlowFunction.class).toString())
+            .start()) {
+      try (var producer = EventTable.createProducer(cluster.getBootstrapServers(), RETRY_SETTINGS);
+          ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        // A call takes a millisecond, so six executors take 6,000 of these 10,000 events a second.
+        var _ =
+            timer.scheduleAtFixedRate(() -> sendSales(producer, 100), 0, 10, TimeUnit.MILLISECONDS);
+        cluster.awaitStatus(status -> status.path("worker_count").asInt() > 0);
+        cluster.getWorkers().forEach(ProcessHandle::destroyForcibly);
+        cluster.awaitStatus(
+            status -> status.at("/tables/0/watermark_mode").asText().equals("backlog"));
+      }
+
+      long endMillis = sales.getLast().timeMillis + 1000;
+      List.of("slow", "sliding")
+          .forEach(view -> checkWindows(readWindows(cluster, view, endMillis)));
+    }
+  }
+
+  private void sendSales(KafkaProducer<String, String> producer, int count) {
+    for (int index = 0; index < count; index++) {
+      String sale = addSale(System.currentTimeMillis() - sales.size() * 7919L % 300);
+      var _ = producer.send(new ProducerRecord<>("sales", sale));
+    }
+  }
+
+  private String runCommand(String... arguments) throws Exception {
+    CommandProcess.Result result = CommandProcess.run(directory, arguments);
+    assertThat(result.exitCode()).as(result.output()).isZero();
+    return result.output();
+  }
+
+  @Test
+  void noEventIsLateAfterReplacementsAKillOrAnOutageAndAnIdleTableCloses() throws Exception {
     try (LocalCluster cluster = defineCluster("4s").start()) {
-      Map<String, Object> settings = Map.of("delivery.timeout.ms", Integer.MAX_VALUE);
-      // The second producer returns after the first has sent its whole backlog.
+      long createdMillis;
+      // The second producer holds its events for a large part of the watermark's delay.
       Map<String, Object> slowSettings =
           Map.of("delivery.timeout.ms", Integer.MAX_VALUE, "linger.ms", 1200);
-      try (var fast = EventTable.createProducer(cluster.getBootstrapServers(), settings);
+      try (var fast = EventTable.createProducer(cluster.getBootstrapServers(), RETRY_SETTINGS);
           var slow = EventTable.createProducer(cluster.getBootstrapServers(), slowSettings);
           ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
         var _ =
             timer.scheduleAtFixedRate(
-                () ->
-                    List.of(fast, slow)
-                        .forEach(
-                            producer -> {
-                              String sale =
-                                  addSale(System.currentTimeMillis() - sales.size() * 7919L % 300);
-                              var _ = producer.send(new ProducerRecord<>("sales", sale));
-                            }),
+                () -> List.of(fast, slow).forEach(producer -> sendSales(producer, 1)),
                 0,
                 20,
                 TimeUnit.MILLISECONDS);
         readWindows(cluster, "growing", System.currentTimeMillis() + 1000);
+        String changes =
+            VIEW.formatted("added", SECONDS)
+                + VIEW.formatted("seconds", SECONDS)
+                    .replace("AS id_sum", "AS id_sum, MAX(id) AS max_id");
+        createdMillis = getMillis(cluster.executeSql(0, changes), "effective_time");
         cluster.getNode(0).kill();
         readWindows(cluster, "growing", System.currentTimeMillis());
         cluster.killAll();
@@ -128,6 +199,17 @@ class EventTimeIT {
       long endMillis = sales.getLast().timeMillis + 1000;
       VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, endMillis)));
       assertThat(cluster.getStatus().at("/tables/0/watermark_mode").asText()).isEqualTo("idle");
+      List<JsonNode> added = readWindows(cluster, "added", endMillis);
+      assertThat(getMillis(added.getFirst(), "window_start")).isEqualTo(createdMillis);
+      added.forEach(this::checkWindow);
+      assertThat(readWindows(cluster, "seconds", endMillis))
+          .allSatisfy(
+              window ->
+                  assertThat(window.path("rows"))
+                      .allMatch(
+                          row ->
+                              row.has("max_id")
+                                  == getMillis(window, "window_start") >= createdMillis));
     }
   }
 
@@ -163,32 +245,33 @@ class EventTimeIT {
         .map(window -> getMillis(window, "window_end"))
         .isSorted()
         .doesNotHaveDuplicates();
-    for (JsonNode window : windows) {
-      long startMillis = getMillis(window, "window_start");
-      long endMillis = getMillis(window, "window_end");
-      List<Sale> included =
-          sales.stream()
-              .filter(sale -> sale.timeMillis >= startMillis && sale.timeMillis < endMillis)
-              .toList();
-      assertThat(
-              window
-                  .path("rows")
-                  .valueStream()
-                  .collect(
-                      Collectors.toMap(
-                          row -> row.path("seller").asLong(), row -> row.path("id_sum").asLong())))
-          .as("%s", window)
-          .isEqualTo(
-              included.stream()
-                  .collect(
-                      Collectors.groupingBy(
-                          sale -> sale.id % SELLER_COUNT, Collectors.summingLong(Sale::id))));
-      assertThat(
-              window.path("acknowledged_count").asLong()
-                  - window.path("dead_letter_count").asLong())
-          .as("%s", window)
-          .isEqualTo(included.size());
-    }
+    windows.forEach(this::checkWindow);
+  }
+
+  private void checkWindow(JsonNode window) {
+    long startMillis = getMillis(window, "window_start");
+    long endMillis = getMillis(window, "window_end");
+    List<Sale> included =
+        sales.stream()
+            .filter(sale -> sale.timeMillis >= startMillis && sale.timeMillis < endMillis)
+            .toList();
+    assertThat(
+            window
+                .path("rows")
+                .valueStream()
+                .collect(
+                    Collectors.toMap(
+                        row -> row.path("seller").asLong(), row -> row.path("id_sum").asLong())))
+        .as("%s", window)
+        .isEqualTo(
+            included.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        sale -> sale.id % SELLER_COUNT, Collectors.summingLong(Sale::id))));
+    assertThat(
+            window.path("acknowledged_count").asLong() - window.path("dead_letter_count").asLong())
+        .as("%s", window)
+        .isEqualTo(included.size());
   }
 
   private static long getMillis(JsonNode json, String member) {

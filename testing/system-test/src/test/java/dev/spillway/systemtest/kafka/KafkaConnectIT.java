@@ -88,7 +88,7 @@ class KafkaConnectIT {
         """
             .formatted(TABLE, VIEW);
     try (PortBlock ports = PortBlock.reserve();
-        ClientProcess _ = startBroker(ports.getPort(0), ports.getPort(1));
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).withSql(script).withOptions("--max-workers", "0").start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
