@@ -99,5 +99,4 @@ The downstream window has no slices: it is created with the upstream one, retain
 
 ### Event time
 
-The event's window is a hidden group key in the arrival panes. `ResultHeader` gains the greatest event time, and `createSlice` pins the watermark. A window is a `PendingWindow` without slices, whose `Panes` are those that can hold its events.
-It closes when the watermark passes its end, so replace the comparisons of `endMillis` with the sequencer's time by one `PendingInterval.isClosed`.
+[Event time](event-time.md) says what was built. The draft: the event's window is a hidden group key in the arrival panes, and a window is a `PendingWindow` without slices, whose `Panes` are those that can hold its events.

@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.stage.StageGraph;
 import java.util.List;
 import java.util.Map;
@@ -40,11 +41,9 @@ record CollectorStart(
   }
 
   /** Returns the first time from {@code minMillis} at which a new view can start. */
-static long alignFirstStart(Window window, long minMillis) {
-long stepEndMillis = minMillis == 0 ? 0 : window.getStepEnd(minMillis - 1);
-return window.isLong()
-        ? Math.min(stepEndMillis, ceilToSecond(minMillis))
-        : stepEndMillis;
+  static long alignFirstStart(Window window, long minMillis) {
+    long stepEndMillis = minMillis == 0 ? 0 : window.getStepEnd(minMillis - 1);
+    return window.isLong() ? Math.min(stepEndMillis, ceilToSecond(minMillis)) : stepEndMillis;
   }
 
   /**
@@ -172,10 +171,10 @@ return window.isLong()
 
   /** Returns an event time that certainly is, or 0 if there are no such events. */
   private long getSafeStart() {
-return getSafeStart(table, input);
-}
+    return getSafeStart(table, input);
+  }
 
-static long getSafeStart(TableDefinition table, TableInput input) {
+  static long getSafeStart(TableDefinition table, TableInput input) {
     Watermark watermark = input.getWatermark();
     long horizonMillis =
         Math.max(watermark.getHorizonMillis(), getInputEndMillis(input) + table.getMaxLeadMillis());

@@ -28,13 +28,10 @@ import java.util.function.Consumer;
 final class InnerViewTable {
   private final Map<Integer, TableInput> tables;
   private final Map<Integer, OutputState> views;
-  
 
-  InnerViewTable(
-      Map<Integer, TableInput> tables, Map<Integer, OutputState> views) {
+  InnerViewTable(Map<Integer, TableInput> tables, Map<Integer, OutputState> views) {
     this.tables = tables;
     this.views = views;
-    
   }
 
   /** Returns {@code root} and the outputs of its inner views, also of replaced ones. */
@@ -90,7 +87,8 @@ final class InnerViewTable {
           Math.max(
               earliestMillis,
               root.isByEventTime()
-                  ? CollectorStart.getSafeStart(table, Objects.requireNonNull(tables.get(table.id())))
+                  ? CollectorStart.getSafeStart(
+                      table, Objects.requireNonNull(tables.get(table.id())))
                   : Objects.requireNonNull(tables.get(table.id())).getEarliestSwitchMillis());
     }
     long openMillis = root.isByEventTime() ? 0 : nowMillis;

@@ -20,8 +20,11 @@ import java.util.SequencedMap;
  * producer, and is released at 12:00:27.
  */
 final class ProducerBacklog {
-  /** Twice Kafka's default request timeout. It replaces a longer idle timeout. */
-  private static final long MAX_SILENCE_MILLIS = 60_000;
+  /** A little over Kafka's default request timeout. It replaces a longer idle timeout. */
+  private static final long MAX_SILENCE_MILLIS = 35_000;
+
+  /** The same for a wait that nothing can end earlier. */
+  private static final long MAX_FIXED_WAIT_MILLIS = 10_000;
 
   /** A smaller difference between two lags can come from the producers' batching. */
   private static final long LAG_TOLERANCE_MILLIS = 500;
@@ -105,11 +108,13 @@ final class ProducerBacklog {
     if (nowMillis - disruptionMillis >= timeoutMillis) {
       removeSilentWriters(nowMillis - timeoutMillis);
     }
+    long fixedWaitMillis = Math.min(idleTimeoutMillis, MAX_FIXED_WAIT_MILLIS);
+    awaitsUnidentified &= nowMillis - disruptionMillis < fixedWaitMillis;
     if (isPending && roundEndMillis == Long.MAX_VALUE && haveAllWritten()) {
       roundEndMillis = nowMillis;
     }
     if (isPending && processedMillis > roundEndMillis) {
-      endRound(timeoutMillis, nowMillis);
+      endRound(fixedWaitMillis, nowMillis);
     }
   }
 
@@ -118,7 +123,7 @@ final class ProducerBacklog {
         && commitMillisByWriter.firstEntry().getValue() <= minMillis) {
       commitMillisByWriter.pollFirstEntry();
     }
-    awaitsUnidentified = false;
+
     unidentifiedMillis = unidentifiedMillis <= minMillis ? 0 : unidentifiedMillis;
   }
 

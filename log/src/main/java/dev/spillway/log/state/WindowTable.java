@@ -390,10 +390,10 @@ public final class WindowTable {
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
-if (view.isDerived()) {
-innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
-} else if (view.window().isByEventTime()) {
-putOutput(planStart(view.tableId(), nowMillis).createOutput(view, version));
+        if (view.isDerived()) {
+          innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
+        } else if (view.window().isByEventTime()) {
+          putOutput(planStart(view.tableId(), nowMillis).createOutput(view, version));
         } else {
           startView(view, settings, nowMillis, entryVersion);
         }
@@ -401,12 +401,13 @@ putOutput(planStart(view.tableId(), nowMillis).createOutput(view, version));
         droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
       }
-if (view.isByEventTime()) {
-innerViews.switchByEventTime(view, settings, entryVersion);
-for (ViewDefinition scan : view.listScans()) {
-planStart(scan.tableId(), nowMillis).applyView(collectors.getSteps(scan.id()), scan, settings, entryVersion)
-.ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
-}
+      if (view.isByEventTime()) {
+        innerViews.switchByEventTime(view, settings, entryVersion);
+        for (ViewDefinition scan : view.listScans()) {
+          planStart(scan.tableId(), nowMillis)
+              .applyView(collectors.getSteps(scan.id()), scan, settings, entryVersion)
+              .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+        }
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());

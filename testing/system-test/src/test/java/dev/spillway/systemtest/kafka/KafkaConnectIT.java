@@ -89,12 +89,18 @@ class KafkaConnectIT {
             .formatted(TABLE, VIEW);
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
-        LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).withSql(script).withOptions("--max-workers", "0").start()) {
+        LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .withNodes(1)
+                .withSql(script)
+                .withOptions("--max-workers", "0")
+                .start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
       sendTimedEvents(broker);
       try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
-        EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") == 100);
+        EventTable.readRows(
+            cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") == 100);
       }
 
       sendTimedEvents(broker);
@@ -104,15 +110,24 @@ class KafkaConnectIT {
       assertThat(cluster.getStatus().at("/tables/0/watermark_mode").asText()).isEqualTo("source");
 
       try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
-        assertThat(EventTable.sumMember(EventTable.readRows(cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= 300), "event_count")).isEqualTo(300);
+        assertThat(
+                EventTable.sumMember(
+                    EventTable.readRows(
+                        cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= 300),
+                    "event_count"))
+            .isEqualTo(300);
       }
     }
   }
 
   private static void sendTimedEvents(String brokers) {
-    try (var producer = EventTable.createProducer(brokers, Map.of("max.in.flight.requests.per.connection", 1))) {
+    try (var producer =
+        EventTable.createProducer(brokers, Map.of("max.in.flight.requests.per.connection", 1))) {
       for (int id = 0; id < 100; id++) {
-        var _ = producer.send(new ProducerRecord<>(TABLE, "key-" + id, "{\"millis\":" + System.currentTimeMillis() + "}"));
+        var _ =
+            producer.send(
+                new ProducerRecord<>(
+                    TABLE, "key-" + id, "{\"millis\":" + System.currentTimeMillis() + "}"));
       }
     }
   }

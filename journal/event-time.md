@@ -1,0 +1,40 @@
+# Event time
+
+[The guide](../docs/event-time.md) says what it does. Results are final, so every executor, and every repetition of a task, must agree on which events are late.
+
+## The design
+
+| Problem | Answer | Class |
+|---|---|---|
+| A slice holds events of many steps | A hidden output, the *collector*, aggregates 200 ms of arrival time with the step as one more group key | `StepKeyIndex`, `StepBlocks` |
+| A group's steps must meet in one key group | The collector hashes only the view's own key | `StepKeyIndex` |
+| Lateness must not depend on the executor | The sequencer fixes the watermark in each new slice | `EventSteps` |
+| A step needs the input of many collector windows | They are stored by step, merged by size from 64 segments on, and read while the step is still open | `CollectedLog`, `CollectedInput` |
+| `HOP`, `CUMULATE`, top-k, spilling and backups | The view's own output counts in event time. Each step is one pane of the existing [running state](running-state.md) | `EventSteps` |
+| A backlog after an outage | Rounds over the producers and partitions that were writing. The watermark follows the oldest batch | `ProducerBacklog` |
+| A Connect task that lags | It reports when each partition last had nothing to copy. The report is a log entry | `CopyProgress`, `SourceBacklog` |
+| A new view must not lack earlier events | It starts provisionally after the greatest event time, and is moved if an earlier slice proves to hold a later one | `CollectorStart`, `EventTimeBound` |
+
+## Options that were rejected
+
+These were judged on paper, unless the row says otherwise.
+
+| Option | Why not |
+|---|---|
+| One output whose panes are by arrival and whose windows are by event time ([the first draft](stages.md#event-time)) | Every step would pin all panes that can hold its events, and read each once per step. Commits, pinning and backups would all need two time axes |
+| The greatest event time only from committed panes of a second | It adds about two seconds to each result. Executors send `ReportEventTime` at once, and the commit carries the same value in case that is lost |
+| A table per step in the collector | A load of history has thousands of steps in one slice |
+| A pane per second of event time | A day of history would cost 86,400 commits, also for a window of an hour |
+| A new view always starts a minute ahead | Built first. It is right, but a user waits a minute for the first row. It remains the fallback |
+| Plan earlier slices again for a new view | Their input can be deleted already |
+| After an outage, wait a fixed time | Too short for a large backlog, and too long for a small one |
+| After an outage, wait while any event is late | One producer with a slow clock would hold all windows |
+| After a restore, leave a gap for the lost time | Kafka Connect sends those events again, and they would all be late |
+
+## Limits
+
+- A collector shares no key index with other views, and its tasks get no speculative copy.
+- A table with a view by event time is cut into 5 slices a second instead of 3, also for its other views.
+- While a start is provisional, for about two seconds, both definitions read the input. An expression that fails in both gives two dead letters.
+- After a restore, a `TUMBLE` step that overlaps the lost time holds only the events that were kept or sent again. `lost_history` is the only sign.
+- With the simulator's least flow control limit, 200 bytes, each suspended collector window waits for a retry of 100 ms. A backlog of 12 s then took 36 s.
