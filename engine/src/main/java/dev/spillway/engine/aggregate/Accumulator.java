@@ -90,11 +90,16 @@ public interface Accumulator {
    */
   default void loadAll(int[] groups, int start, int count, ValueVector result) {
     for (int row = 0; row < count; row++) {
-      try {
-        load(groups[start + row], result, row);
-      } catch (DataException e) {
-        result.setFailure(row, e.getReason());
-      }
+      loadOrFail(groups[start + row], result, row);
+    }
+  }
+
+  /** As {@link #load}, but an invalid result becomes a failure of the row. */
+  default void loadOrFail(int group, ValueVector result, int row) {
+    try {
+      load(group, result, row);
+    } catch (DataException e) {
+      result.setFailure(row, e.getReason());
     }
   }
 }

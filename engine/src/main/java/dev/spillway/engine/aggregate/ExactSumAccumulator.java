@@ -160,9 +160,19 @@ final class ExactSumAccumulator implements RetractableAccumulator {
 
   @Override
   public void loadAll(int[] groups, int start, int count, ValueVector result) {
-    // This brings the sums into the cache for the loop that checks them.
+    // Loops without branches overlap their cache misses.
     result.gatherRaw(sums, groups, start, count);
-    RetractableAccumulator.super.loadAll(groups, start, count, result);
+    byte[] rowStates = new byte[count];
+    for (int row = 0; row < count; row++) {
+      rowStates[row] = states[groups[start + row]];
+    }
+    for (int row = 0; row < count; row++) {
+      if (rowStates[row] == EMPTY) {
+        result.setNull(row);
+      } else {
+        loadOrFail(groups[start + row], result, row);
+      }
+    }
   }
 
   private void addLong(int group, long value) {

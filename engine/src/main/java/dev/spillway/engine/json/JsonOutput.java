@@ -7,6 +7,7 @@ import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Arrays;
 
 /** Appends JSON values to an arena. */
 public final class JsonOutput {
@@ -14,6 +15,7 @@ public final class JsonOutput {
 
   private static final int MAX_NUMBER_LENGTH = 48;
   private static final byte[] NULL = "null".getBytes(StandardCharsets.UTF_8);
+  private static final long NULL_WORD = Bytes.getWord(Arrays.copyOf(NULL, Long.BYTES), 0);
   private static final byte[] TRUE = "true".getBytes(StandardCharsets.UTF_8);
   private static final byte[] FALSE = "false".getBytes(StandardCharsets.UTF_8);
 
@@ -45,6 +47,12 @@ public final class JsonOutput {
                 ByteArena.getLength(value));
       }
     }
+  }
+
+  /** Writes {@code null} as one word at {@code position}, and returns the position after it. */
+  public static int writeNull(byte[] bytes, int position) {
+    Bytes.setWord(bytes, position, NULL_WORD);
+    return position + NULL.length;
   }
 
   private static void appendRareValue(ByteArena output, ValueVector vector, int row) {
@@ -87,6 +95,10 @@ public final class JsonOutput {
    * returns the position after its last digit. Each step divides all lanes of the word at once.
    */
   public static int writeShortInteger(byte[] bytes, int position, long value) {
+    if (value < 10) {
+      bytes[position] = (byte) ('0' + value);
+      return position + 1;
+    }
     long halves = (value / 10_000) | ((value % 10_000) << 32);
     long hundreds = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
     long pairs = hundreds | ((halves - 100 * hundreds) << 16);

@@ -34,6 +34,7 @@ final class RowEncoder {
   /** The most bytes of a row whose values are all short integers. */
   private final int shortRowBytes;
 
+  private final boolean hasTextColumn;
   private final RowFailures failures;
   private final ByteArena text = new ByteArena(256);
   private final ByteArena key = new ByteArena(64);
@@ -69,6 +70,7 @@ final class RowEncoder {
     }
     suffix = text.toArray();
     columns = variableColumns.toArray(OutputColumn[]::new);
+    hasTextColumn = variableColumns.stream().anyMatch(column -> column.values.isText());
     shortRowBytes =
         suffix.length
             + variableColumns.stream().mapToInt(column -> column.prefix.length + Long.BYTES).sum();
@@ -104,6 +106,9 @@ final class RowEncoder {
    * remains.
    */
   boolean writeRows(RecordBatchWriter writer, IntPredicate canAppend) {
+    if (!hasTextColumn) {
+      writer.preferNearMatches();
+    }
     while (hasUnwrittenRows()
         && !writer.isFull()
         && canAppend.test(cursor.rows.rows[writtenCount])) {
@@ -138,6 +143,8 @@ final class RowEncoder {
           && value >= 0
           && value <= JsonOutput.MAX_SHORT_INTEGER) {
         position = JsonOutput.writeShortInteger(bytes, position, value);
+      } else if (column.values.isAbsent(row)) {
+        position = JsonOutput.writeNull(bytes, position);
       } else {
         text.setSize(position);
         appendColumn(column, row);
@@ -159,7 +166,6 @@ final class RowEncoder {
   private void appendColumn(OutputColumn column, int row) {
     ValueVector values = column.values;
     if (values.type.kind() == TypeKind.STRING
-        && !values.isAbsent(row)
         && ByteArena.getLength(values.values[row]) > MAX_UNCHECKED_BYTES) {
       long byteCount = JsonOutput.countStringBytes(values.arena, values.values[row]);
       if (text.getSize() + byteCount > cursor.maxRowBytes) {
