@@ -3,6 +3,8 @@ package dev.spillway.log.consensus.health;
 import dev.spillway.log.state.Member;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -30,8 +32,9 @@ public final class StepBudget {
    * One node that can work.
    *
    * @param requestedStep the step that it would get if the others had unlimited capacity
+   * @param minExchangeStep the lowest step to which it may fall at the cost of another slow node
    */
-  public record Request(int currentStep, int requestedStep, int stallPercent) {
+  public record Request(int currentStep, int requestedStep, int minExchangeStep, int stallPercent) {
     private double computeCost(int step) {
       return (IDLE_LOAD_STEPS + step)
           * (DOUBLING_STALL_PERCENT + stallPercent)
@@ -44,19 +47,37 @@ public final class StepBudget {
 
   /** Returns each request's step. They add up to {@code minStepSum}, if there are enough nodes. */
   public static int[] allocateSteps(List<Request> requests, int minStepSum) {
-    int[] steps = requests.stream().mapToInt(Request::requestedStep).toArray();
-    int stepSum = Math.min(minStepSum, Member.WARM_STEP * steps.length);
+    int[] steps =
+        requests.stream()
+            .mapToInt(request -> Math.max(request.requestedStep, request.minExchangeStep))
+            .toArray();
+    int requestedSum = requests.stream().mapToInt(Request::requestedStep).sum();
+    int stepSum = Math.clamp(minStepSum, requestedSum, Member.WARM_STEP * steps.length);
+
+    for (int excessCount = IntStream.of(steps).sum() - stepSum; excessCount > 0; excessCount--) {
+      steps[
+          selectIndex(
+              steps.length,
+              index -> steps[index] > requests.get(index).requestedStep,
+              index -> -requests.get(index).computeCost(steps[index]))]--;
+    }
     for (int missingCount = stepSum - IntStream.of(steps).sum(); missingCount > 0; missingCount--) {
-      int cheapestIndex =
-          IntStream.range(0, steps.length)
-              .filter(index -> steps[index] < Member.WARM_STEP)
-              .boxed()
-              .min(
-                  Comparator.comparingDouble(
-                      index -> requests.get(index).computeCost(steps[index] + 1)))
-              .orElseThrow();
-      steps[cheapestIndex]++;
+      steps[
+          selectIndex(
+              steps.length,
+              index -> steps[index] < Member.WARM_STEP,
+              index -> requests.get(index).computeCost(steps[index] + 1))]++;
     }
     return steps;
+  }
+
+  /** Returns the eligible index below {@code count} that has the lowest key. */
+  private static int selectIndex(
+      int count, IntPredicate isEligible, ToDoubleFunction<Integer> getKey) {
+    return IntStream.range(0, count)
+        .filter(isEligible)
+        .boxed()
+        .min(Comparator.comparingDouble(getKey))
+        .orElseThrow();
   }
 }

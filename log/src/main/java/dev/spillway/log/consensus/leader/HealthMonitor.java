@@ -40,6 +40,12 @@ final class HealthMonitor {
    */
   private static final long CATCH_UP_MILLIS = 2_000;
 
+  /** A node's measurements keep rising for this long after it has become slow. */
+  private static final long EXCHANGE_MILLIS = 1_000;
+
+  /** After that, it exchanges one step with another slow node at most this often. */
+  private static final long EXCHANGE_INTERVAL_SECONDS = 5;
+
   /** Work returns at this offset in a second, when the previous window is normally published. */
   private static final long STEP_OFFSET_MILLIS = 600;
 
@@ -49,6 +55,7 @@ final class HealthMonitor {
   private static final class Tracker {
     final NodeHealth health;
     long nextStepSecond;
+    long millisSinceWarm = EXCHANGE_MILLIS;
     boolean wasSilent;
 
     Tracker(NodeHealth health) {
@@ -121,6 +128,7 @@ final class HealthMonitor {
                 replica.isRecovering()
                     ? Member.WARM_STEP
                     : chooseRampStep(member, isStepDue, isOverloaded),
+                getMinExchangeStep(member, isStepDue),
                 getTracker(member).health.getPeakStallPercent()));
       }
     }
@@ -184,6 +192,7 @@ final class HealthMonitor {
         silenceTimeout.recordStall();
       }
       tracker.wasSilent = member.isSilent();
+      tracker.millisSinceWarm = member.isWarm() ? 0 : tracker.millisSinceWarm + elapsedMillis;
     }
   }
 
@@ -235,6 +244,17 @@ final class HealthMonitor {
     boolean isCold = replica.getState().getTimeMillis() - member.sinceMillis() < COLD_MILLIS;
     tracker.nextStepSecond = second + (isCold ? COLD_STEP_SECONDS : 1);
     return step + 1;
+  }
+
+  /**
+   * The stalls of equally starved nodes overtake each other several times a second. So only a node
+   * that has just become slow takes the steps of others at once.
+   */
+  private int getMinExchangeStep(Member member, boolean isStepDue) {
+    if (getTracker(member).millisSinceWarm < EXCHANGE_MILLIS) {
+      return 0;
+    }
+    return member.rampStep() - (isStepDue && second % EXCHANGE_INTERVAL_SECONDS == 0 ? 1 : 0);
   }
 
   private boolean canWork(Member member) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.log.state.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -90,6 +91,24 @@ class StallingNodeTest {
           .allMatch(member -> member.isWarm() != worstIds.contains(member.nodeId()));
     }
     assertThat(run.getVictim().hasWork()).isFalse();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(ints = {4, 5})
+  void threeEquallyStarvedNodesShareTheirWorkAndRarelyExchangeIt(int seed) {
+    ProposingCluster run = new ProposingCluster(8, seed, true);
+    double[] stallShares = {0.05, 0.5, 0.02, 0.47, 0.45, 0.1, 0.25, 0.2};
+    for (int rank = 0; rank < stallShares.length; rank++) {
+      stallRepeatedly(run, (run.victimId + rank) % 8, stallShares[rank]);
+    }
+    run.cluster.runForMillis(3_000);
+    int epoch = run.getMembership().getEpoch();
+
+    run.cluster.runForMillis(20_000);
+
+    assertThat(run.getMembership().getEpoch() - epoch).isLessThanOrEqualTo(12);
+    assertThat(IntStream.of(1, 3, 4).map(rank -> (run.victimId + rank) % 8))
+        .noneMatch(nodeId -> run.getMembership().findByNodeId(nodeId).orElseThrow().isWarm());
   }
 
   @Test
