@@ -130,7 +130,7 @@ public final class Watermark {
     boolean isIdle =
         nowMillis - Math.max(activeMillis, backlog.getDisruptionMillis())
             >= definition.idleTimeoutMillis();
-    long targetMillis = isIdle ? nowMillis : Math.min(greatestMillis, nowMillis);
+    long targetMillis = isIdle ? nowMillis : getGreatestUntil(nowMillis);
     long sourceMillis = sources.update(nowMillis, backlog.getDisruptionMillis());
     if (sourceMillis < targetMillis - SourceBacklog.USUAL_LAG_MILLIS) {
       mode = Mode.SOURCE;
@@ -139,6 +139,10 @@ public final class Watermark {
     }
     targetMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
     millis = Math.max(millis, Math.min(maxMillis, targetMillis - definition.delayMillis()));
+  }
+
+  private long getGreatestUntil(long nowMillis) {
+    return Math.min(greatestMillis, nowMillis);
   }
 
   void restore(WireReader reader) {

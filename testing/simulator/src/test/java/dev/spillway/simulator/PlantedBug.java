@@ -128,7 +128,7 @@ enum PlantedBug {
   /** The watermark follows an event from the future, instead of the arrival time. */
   FUTURE_EVENT_CLOSES_STEPS(
       "log.state.Watermark",
-      "update",
+      "getGreatestUntil",
       prependToCall("min", code -> code.pop2().loadConstant(Long.MAX_VALUE)),
       "EventTimeResults",
       Scenario.FIRST_EVENT_TIME_SEED),
