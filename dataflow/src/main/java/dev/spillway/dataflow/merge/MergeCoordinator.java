@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
@@ -116,6 +117,9 @@ public final class MergeCoordinator {
   /** Merges {@code contribution}, or drops it if this node has no such merge. */
   public void add(int senderId, Contribution contribution) {
     history.recordMessage(senderId);
+    if (contribution.id().source() instanceof Source.UnitPart part && part.isWhole()) {
+      history.recordDelivery(senderId, part);
+    }
     GroupMerge merge = merges.find(contribution.id().target());
     if (merge != null) {
       merge.add(senderId, contribution);

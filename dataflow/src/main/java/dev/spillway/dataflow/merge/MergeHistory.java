@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.Member;
 import java.util.ArrayDeque;
@@ -16,6 +17,7 @@ final class MergeHistory {
 
   private final Map<OutputId, Deque<Long>> waitSamplesByOutputId = new HashMap<>();
   private final Set<Integer> suspectedNodeIds = new HashSet<>();
+  private final Map<Integer, Source.UnitPart> newestUnitByNodeId = new HashMap<>();
 
   /** Records the time from a window's close until its last unit arrived unhedged. */
   void recordWait(OutputId outputId, long millis) {
@@ -34,6 +36,21 @@ final class MergeHistory {
 
   void removeOutputs(Predicate<OutputId> isDropped) {
     waitSamplesByOutputId.keySet().removeIf(isDropped);
+  }
+
+  /** Notes that {@code nodeId} has sent this node a contribution of the whole {@code unit}. */
+  void recordDelivery(int nodeId, Source.UnitPart unit) {
+    newestUnitByNodeId.merge(
+        nodeId, unit, (old, added) -> old.sliceStartMillis() > added.sliceStartMillis() ? old : added);
+  }
+
+  /** Returns whether the origin of {@code unit} has probably delivered it to all owners. */
+  boolean wasDelivered(Source.UnitPart unit) {
+    return newestUnitByNodeId.values().stream()
+        .anyMatch(
+            newest ->
+                newest.incarnation() == unit.incarnation()
+                    && newest.sliceStartMillis() >= unit.sliceStartMillis());
   }
 
   void suspect(int nodeId) {

@@ -30,6 +30,12 @@ final class SourceRequests {
 
   private static final long MIN_HEDGE_DELAY_MILLIS = 25;
 
+  /**
+   * After a failover, the held input fills the links, and a backup or an acknowledgement can take
+   * this long. Each further computation of a shard adds to that. See journal/recomputation.md.
+   */
+  private static final long FAILOVER_TIMEOUT_MILLIS = 250;
+
   /** A slice that ends long before its window is hedged later, by at most this. */
   private static final long MAX_EARLY_SLICE_DELAY_MILLIS = 200;
 
@@ -160,8 +166,7 @@ final class SourceRequests {
       CoverLedger.Gap gap, Wait wait, Optional<Member> origin, Collection<CoverLedger.Gap> gaps) {
     long waitMillis = getWaitMillis(gap.source);
     if (origin.filter(Member::isResponsive).isEmpty()) {
-      // A new owner first gets the backups of the slices that the failed node has delivered.
-      return (wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS)
+      return (wait.isPushExpected || waitMillis >= getBackupTimeoutMillis(gap, gaps))
           && !context.hasRegisteredWithin(REGISTRATION_SPREAD_MILLIS);
     }
     if (history.isSuspected(origin.get())) {
@@ -180,6 +185,31 @@ final class SourceRequests {
   }
 
   /**
+   * A new owner gets the slices that a failed node has delivered from their backup, and the owner
+   * of a hedged merge has them already. Neither holds if a second node has failed.
+   */
+  private long getBackupTimeoutMillis(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
+    return gap.source instanceof Source.UnitPart unit
+            && history.wasDelivered(unit)
+            && gaps.stream()
+                .noneMatch(
+                    other ->
+                        other.source instanceof Source.UnitPart part
+                            && part.incarnation() != unit.incarnation()
+                            && hasFailedOrigin(part))
+        ? FAILOVER_TIMEOUT_MILLIS
+        : MIN_HEDGE_DELAY_MILLIS;
+  }
+
+  private boolean hasFailedOrigin(Source.UnitPart part) {
+    return context
+        .getMembership()
+        .findByIncarnation(part.incarnation())
+        .filter(Member::isResponsive)
+        .isEmpty();
+  }
+
+  /**
    * Returns whether at most a quarter of the nodes owe their unit of the same slice. Otherwise the
    * cluster or this node is slow. A group of origins has too few units to tell.
    */
@@ -194,7 +224,10 @@ final class SourceRequests {
   private void request(Source source, Supplier<List<Member>> producers, Sender sender) {
     long nowMillis = context.getMonotonicMillis();
     Request request = requests.get(source);
-    if (request == null) {
+    if (request == null && source instanceof Source.UnitPart part && part.isShard() && hasFailedOrigin(part)) {
+      // No node declines a recomputation, so all owners must ask the same one.
+      request = new Request(producers.get().getFirst(), 0, new Backoff(nowMillis, FAILOVER_TIMEOUT_MILLIS));
+    } else if (request == null) {
       request = assign(producers.get(), 0, new Backoff(nowMillis, FIRST_RETRY_MILLIS));
     } else if (!request.backoff.tryRetry(nowMillis)) {
       return;
