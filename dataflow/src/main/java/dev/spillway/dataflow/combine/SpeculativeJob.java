@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates one table's batches of one chunk before the chunk commits. Their offsets and arrival
- * time are not known yet, so the job fails on whatever would record them: a dead letter, or the
- * loss of an executor, which could lead to a poison mark. It fails on large partials too, because
+ * time are not known yet, so the job fails on whatever would record them: a dead letter, or a
+ * suspicion against its records, which could lead to a poison mark. It fails on large partials too, because
  * it holds them outside the memory pool.
  */
 final class SpeculativeJob implements JobListener {
@@ -87,7 +87,7 @@ final class SpeculativeJob implements JobListener {
   }
 
   @Override
-  public void onExecutorLost() {
+  public void onRecordsSuspected() {
     fail();
   }
 

@@ -166,6 +166,9 @@ final class Dispatcher {
       if (task.isOpen()) {
         task.tracker.listener.onExecutorLost();
       }
+      if (task.isOpen() && isCurrent && !PoisonIsolator.isSimpleRetry(attempt, report)) {
+        task.tracker.listener.onRecordsSuspected();
+      }
       // The listener may have cancelled the job.
       if (task.isOpen()) {
         metrics.retries.inc();

@@ -22,6 +22,12 @@ public interface JobListener {
   default void onExecutorLost() {}
 
   /**
+   * Called next, unless the task is simply retried, as after its first executor was killed. Its
+   * records may then get a poison mark. The listener may cancel the job.
+   */
+  default void onRecordsSuspected() {}
+
+  /**
    * Called when the state of one record exceeds an executor's limit. Unless the listener cancels
    * the job, the views with the most state get a poison mark.
    */

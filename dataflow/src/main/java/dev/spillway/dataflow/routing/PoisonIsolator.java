@@ -97,6 +97,11 @@ final class PoisonIsolator {
         .replaceAll("\\p{Cntrl}", " ");
   }
 
+  /** Returns whether the loss of {@code attempt} is the first of its task, and has no known cause. */
+  static boolean isSimpleRetry(Attempt attempt, @Nullable TaskFailed report) {
+    return report == null && !attempt.isStarted && attempt.task.failureCount == 0;
+  }
+
   /**
    * Handles an attempt of an open task that was running when its executor ended.
    *
@@ -111,9 +116,10 @@ final class PoisonIsolator {
       taskQueue.accept(task);
       return;
     }
+    boolean isSimpleRetry = isSimpleRetry(attempt, report);
     task.failureCount++;
     task.reportedFailureCount += attempt.isSuspect && report != null && !isStateFailure ? 1 : 0;
-    if (report == null && !attempt.isStarted && task.failureCount < 2) {
+    if (isSimpleRetry) {
       taskQueue.accept(task);
       return;
     }

@@ -43,9 +43,12 @@ class SpeculativeJobTest {
   }
 
   @Test
-  void aLostExecutorCancelsTheJobBeforeAnyRecordIsSuspected() {
+  void survivesALostExecutorAndIsCancelledBeforeAnyRecordIsSuspected() {
     job.whenFinished(outcomes::add);
     job.onExecutorLost();
+    assertThat(outcomes).isEmpty();
+
+    job.onRecordsSuspected();
 
     assertThat(outcomes).containsExactly(Optional.empty());
     assertThat(runner.cancelledCount).isOne();
