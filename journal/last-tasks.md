@@ -95,6 +95,4 @@ so the model's 1.6 cores last too long. A shorter wait was not tried on real mac
 ## What remains
 
 The first window of a burst, a step and a kill all wait for the same thing: the injected delay, about 450 for a JVM's first result, and about half a CPU-second of compilation per worker.
-One JVM with several task threads would pay that once per host. It would need thread-safe UDFs, and a poison record would end the tasks of all its threads.
-
-After a leader's fault, its recomputed shards took 300 to 440 beside the input that the election had held back. We did not separate their reads from their wait for workers.
+[worker-threads.md](worker-threads.md) continues with that, and [recomputation.md](recomputation.md) with the shards after a leader's fault.

@@ -17,6 +17,22 @@ One `fraud` burst from 2,000 to 30,000 events/s through `launcher.command` was e
 1.07 s, including the injected 100 to 300 ms, and ran 8.8 of the 10.8 task CPU-seconds. The burst's p99 was 4.7 s, on three cores
 of a 32-core machine with a load average of 94. What the missing AOT cache costs on a quiet machine has not been measured.
 
+## Asynchronous launches
+
+Container and function platforms return at once, which ended the slot and revoked the key. They also need seconds, while a launch was repeated after 1.2 s and cancelled after 8.
+
+| How the launcher learns of a detached worker's end | Verdict |
+|---|---|
+| A connection from the worker | A worker host needs no open port |
+| A status command | Each platform needs one, and polling it is slow |
+| The router's kill alone | A worker that dies after its owner would keep its slot and key forever |
+| **Each owner lists its workers, to launchers with a platform** | A live owner's loss revokes the key at once. The worker of a failed owner has 6 s to be adopted |
+
+The same lists give the launcher its platform's start time, from which it derives when a launch is late. A key whose worker dies before it is ever listed stays valid until the start's timeout.
+
+A command's worker gets the launcher's AOT cache through a file of JVM options. Its training calls no UDF, because a platform may be there to keep user code away from the cluster's secret.
+Building the cache in the worker would cost CPU-seconds in a burst, and its container is then discarded.
+
 ## Kafka Connect
 
 | Option | Outcome |

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates one table's batches of one chunk before the chunk commits. Their offsets and arrival
  * time are not known yet, so the job fails on whatever would record them: a dead letter, or a
- * suspicion against its records, which could lead to a poison mark. It fails on large partials too, because
- * it holds them outside the memory pool.
+ * suspicion against its records, which could lead to a poison mark. It fails on large partials too,
+ * because it holds them outside the memory pool.
  */
 final class SpeculativeJob implements JobListener {
   private static final int MAX_PARTIAL_BYTES = 4 << 20;

@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.BlockId;
 import dev.spillway.dataflow.exchange.Contribution;
@@ -8,6 +7,7 @@ import dev.spillway.dataflow.exchange.ContributionId;
 import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.exchange.Outbox;
+import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.exchange.TargetMap;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.running.StateRegistry;

@@ -41,7 +41,9 @@ final class MergeHistory {
   /** Notes that {@code nodeId} has sent this node a contribution of the whole {@code unit}. */
   void recordDelivery(int nodeId, Source.UnitPart unit) {
     newestUnitByNodeId.merge(
-        nodeId, unit, (old, added) -> old.sliceStartMillis() > added.sliceStartMillis() ? old : added);
+        nodeId,
+        unit,
+        (old, added) -> old.sliceStartMillis() > added.sliceStartMillis() ? old : added);
   }
 
   /** Returns whether the origin of {@code unit} has probably delivered it to all owners. */

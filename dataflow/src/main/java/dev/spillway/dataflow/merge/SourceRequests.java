@@ -224,9 +224,14 @@ final class SourceRequests {
   private void request(Source source, Supplier<List<Member>> producers, Sender sender) {
     long nowMillis = context.getMonotonicMillis();
     Request request = requests.get(source);
-    if (request == null && source instanceof Source.UnitPart part && part.isShard() && hasFailedOrigin(part)) {
+    if (request == null
+        && source instanceof Source.UnitPart part
+        && part.isShard()
+        && hasFailedOrigin(part)) {
       // No node declines a recomputation, so all owners must ask the same one.
-      request = new Request(producers.get().getFirst(), 0, new Backoff(nowMillis, FAILOVER_TIMEOUT_MILLIS));
+      request =
+          new Request(
+              producers.get().getFirst(), 0, new Backoff(nowMillis, FAILOVER_TIMEOUT_MILLIS));
     } else if (request == null) {
       request = assign(producers.get(), 0, new Backoff(nowMillis, FIRST_RETRY_MILLIS));
     } else if (!request.backoff.tryRetry(nowMillis)) {

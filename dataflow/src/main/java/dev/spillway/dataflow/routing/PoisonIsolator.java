@@ -97,7 +97,9 @@ final class PoisonIsolator {
         .replaceAll("\\p{Cntrl}", " ");
   }
 
-  /** Returns whether the loss of {@code attempt} is the first of its task, and has no known cause. */
+  /**
+   * Returns whether the loss of {@code attempt} is the first of its task, and has no known cause.
+   */
   static boolean isSimpleRetry(Attempt attempt, @Nullable TaskFailed report) {
     return report == null && !attempt.isStarted && attempt.task.failureCount == 0;
   }
