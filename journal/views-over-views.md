@@ -13,8 +13,8 @@ A reader must publish exactly what the rows of its upstream view imply, and must
 Only the last was built. The views of a table share the scan and their equal subexpressions, so a reader adds one group table, its partials and its merge.
 That costs CPU like any further view; the effect on the upstream view's delay under load was not measured. A second aggregation needs [more](#joins-and-second-aggregations).
 
-A reader of a long window has its own running state. `LongWindowReaders` refuses one that would not start together with its upstream view. Letting a new view start from a copy of
-the upstream view's state log would lift that limit. If a table's first input commits between that check and the script, the reader's first window has a later `window_start`, as that of any new view.
+A reader of a long window has its own running state. A new one [starts from a copy](#late-readers) of its upstream view's, and `LongWindowReaders` refuses the cases without a copy.
+If a table's first input commits between that check and the script, such a reader's first window has a later `window_start`, as that of any new view.
 
 A reader keeps all aggregates of its upstream view, also those that it does not select. One of them can make a record a dead letter, and the reader must then not count that record either.
 An operator's `skip record` names one view, so it must be repeated for the readers.
@@ -48,6 +48,15 @@ It reads the partner's aggregates through an index, so a long string is not copi
 
 The simulator found one deadlock, at seed 21000000000117. After a derived view was replaced by a plain one, the plain windows closed before their derived predecessors.
 Under memory pressure the earliest close runs first, but only an output's oldest intervals request their input. An output's intervals now close in order.
+
+## Late readers
+
+An alert on the day's totals is usually created while those run. That was refused, because the reader would have lacked the morning.
+
+The reader has the aggregate of its upstream view, so it can use that view's segments as they are. The slices that are open at its creation do not compute it, so it waits until the upstream view has committed them, and then adds a reference to each chunk.
+Nothing is copied on disk, and from then on the two logs are independent. A view that merely has an equal aggregate gets no copy: its `window_start` would then depend on unrelated views.
+
+Three cases stay refused. A replacement switches with versions that are already scheduled, the open steps of event time are in a collector's log, and a long window over an aggregation would need its inner views' unread rows too.
 
 ## The catalog
 

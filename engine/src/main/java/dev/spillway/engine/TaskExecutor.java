@@ -92,6 +92,9 @@ public final class TaskExecutor {
 
   private final boolean callsUdf;
 
+  /** If so, its table has no dead letters of its own, and its one view reports them. */
+  private final boolean readsInnerViews;
+
   // The origin of each decoded row, for its dead letters.
   private final int[] rangeIndexByRow = new int[VECTOR_CAPACITY];
   private final int[] recordIndexByRow = new int[VECTOR_CAPACITY];
@@ -119,6 +122,7 @@ public final class TaskExecutor {
   public TaskExecutor(TablePlan plan, UdfLoader udfs, @Nullable Executor compilerThread) {
     this.plan = plan;
     callsUdf = plan.callsUdf();
+    readsInnerViews = !plan.views().isEmpty() && plan.views().getFirst().isDerived();
     vectorCount = countVectors(plan);
     vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
     origins = new RecordOrigins(arena, vectorCapacity);
@@ -340,7 +344,7 @@ public final class TaskExecutor {
     try {
       reader.read(first.batch(), first.declaredCount(), first.firstRecord(), recordCount);
     } catch (DataException e) {
-      ranges.subList(start, end).forEach(range -> output.rejectBatch(range, e.getReason()));
+      ranges.subList(start, end).forEach(range -> rejectBatch(range, e.getReason(), output));
       return;
     } finally {
       rereadNanos += isWhole ? 0 : cpuNanos.getAsLong() - startNanos;
@@ -357,6 +361,16 @@ public final class TaskExecutor {
     }
   }
 
+  private void rejectBatch(BatchRange range, String reason, TaskOutput output) {
+    if (!readsInnerViews) {
+      output.rejectBatch(range, reason);
+      return;
+    }
+    for (int index = 0; index < range.recordCount(); index++) {
+      output.rejectRecord(range, range.firstRecord() + index, 0, reason, null);
+    }
+  }
+
   /**
    * The range starts at the reader's value {@code firstValue}. Its batch ends at {@code batchEnd}.
    */
@@ -365,7 +379,9 @@ public final class TaskExecutor {
     BatchRange range = ranges.get(rangeIndex);
     String tablePoisonReason = poisonReasons.get(-plan.table().id());
     boolean isReportedByViews =
-        tablePoisonReason != null || poisonReasons.containsKey(BatchRange.FINAL_TABLE_DEAD_LETTERS);
+        readsInnerViews
+            || tablePoisonReason != null
+            || poisonReasons.containsKey(BatchRange.FINAL_TABLE_DEAD_LETTERS);
     int rulesVersion = isReportedByViews ? 0 : range.getEarlierRulesVersion();
     for (int index = 0; index < range.recordCount(); index++) {
       long text = reader.getValue(firstValue + index);

@@ -114,7 +114,17 @@ public final class WindowMerger {
 
   /** Adds an element of {@link Combiner#split} or a chunk of a pane, without retaining it. */
   public void add(ByteBuffer encodedContribution) {
-    EncodedState contribution = readState(encodedContribution);
+    addState(readState(encodedContribution));
+  }
+
+  /**
+   * As {@link #add}, for a segment, which another view with the same aggregate can have written.
+   */
+  public void addSegment(ByteBuffer chunk) {
+    addState(EncodedState.readFrom(new WireReader(chunk)));
+  }
+
+  private void addState(EncodedState contribution) {
     if (hasCandidates) {
       throw new IllegalStateException("a merger takes contributions or candidates, not both");
     }

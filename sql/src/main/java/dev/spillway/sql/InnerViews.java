@@ -59,6 +59,10 @@ final class InnerViews {
     return views.getFirst();
   }
 
+  void setUpstreamName(String name) {
+    views.forEach(view -> view.setUpstreamName(name));
+  }
+
   int countAggregations() {
     return views.stream().mapToInt(ViewBuilder::countAggregations).sum();
   }

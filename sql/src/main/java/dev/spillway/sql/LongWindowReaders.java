@@ -10,7 +10,8 @@ import java.util.Set;
 /**
  * A reader of a long window has running state of its own, so its rows follow from those of its
  * upstream view only if both states have begun together. A reader that is created at noon would
- * otherwise rank half a day, while its upstream view shows the whole.
+ * otherwise rank half a day, while its upstream view shows the whole. A new view by arrival time
+ * starts from a copy of the state, unless that is of an aggregation of an aggregation.
  */
 public final class LongWindowReaders {
   private LongWindowReaders() {}
@@ -52,6 +53,7 @@ public final class LongWindowReaders {
       newReaderNames.removeAll(graph.collectDownstream(before, List.of(source.name())));
       for (ViewDefinition reader : longViews) {
         if (newReaderNames.contains(reader.name())
+            && !canCopyState(source, reader, before)
             && (mayKeepState(source, before, after) || mayKeepState(reader, before, after))) {
           throw new SqlException(
               ("view %1$s cannot begin to read %2$s, because their long windows would start at"
@@ -61,6 +63,14 @@ public final class LongWindowReaders {
         }
       }
     }
+  }
+
+  private static boolean canCopyState(
+      ViewDefinition source, ViewDefinition reader, Catalog before) {
+    return before.findView(reader.id()).isEmpty()
+        && !source.isByEventTime()
+        && source.listMembers().stream()
+            .noneMatch(member -> member.isDerived() && member.window().hasRunningState());
   }
 
   /** A table with other columns changes the plan of an aggregate that stays the same. */

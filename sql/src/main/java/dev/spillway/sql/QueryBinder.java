@@ -284,7 +284,11 @@ final class QueryBinder {
     }
     try {
       SqlCreateView statement = ScriptParser.parseView(sql);
-      return rename(bindText(statement.getQuery()), name, statement.getFieldList());
+      Relation relation = bindText(statement.getQuery());
+      if (relation.view().hasAggregation()) {
+        relation.view().setUpstreamName(name);
+      }
+      return rename(relation, name, statement.getFieldList());
     } catch (SqlException e) {
       // The position of e is in the stored text, not in the script.
       throw isOutermost

@@ -43,6 +43,7 @@ final class ViewBuilder {
   private @Nullable SqlNode windowSource;
   private @Nullable Grouping aggregation;
   private @Nullable Ranking ranking;
+  private Optional<String> upstreamName = Optional.empty();
 
   ViewBuilder(TableDefinition table) {
     this.table = table;
@@ -101,6 +102,15 @@ final class ViewBuilder {
 
   boolean hasAggregation() {
     return aggregation != null;
+  }
+
+  /** Notes that the aggregations so far are also those of the view {@code name}. */
+  void setUpstreamName(String name) {
+    if (inputs != null) {
+      inputs.setUpstreamName(name);
+    } else if (aggregation != null && upstreamName.isEmpty()) {
+      upstreamName = Optional.of(name);
+    }
   }
 
   void addFilter(Expression condition) {
@@ -200,7 +210,9 @@ final class ViewBuilder {
             conjoinGroupFilters(),
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
             aggregation == null ? RowStreams.listOutputs(outputs) : outputs,
-            aggregation == null ? new ViewShape.RowStream() : new ViewShape.Aggregation());
+            aggregation == null
+                ? new ViewShape.RowStream()
+                : new ViewShape.Aggregation(upstreamName));
     SizeLimit.checkDefinition(source, Expressions.listRoots(view));
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);

@@ -73,6 +73,13 @@ class DerivedViewTest {
   }
 
   @Test
+  void rowsWithoutAColumnThatIsReadAreCounted() {
+    assertThat(
+            runQuery("SELECT COUNT(*) AS n FROM a $group", "{\"k\":1}", "{\"k\":2}", "{\"k\":2}"))
+        .isEqualTo(new LocalPipeline.Result(List.of("{\"n\":2}"), 0));
+  }
+
+  @Test
   void firstValueOrdersTheRowsOfOneWindowByValue() {
     String query =
         "SELECT FIRST_VALUE(-k) AS x, LAST_VALUE(-k) AS y, MIN(window_end) = window_end AS z FROM a $group";
@@ -130,12 +137,17 @@ class DerivedViewTest {
   }
 
   @Test
-  void runningLongWindowGetsNoSecondAggregation() {
-    Catalog catalog = applyScript(BASE, "CREATE VIEW v AS SELECT MAX(n) FROM daily $group");
+  void runningLongWindowOverAnAggregationGetsNoNewReader() {
+    Catalog running =
+        applyScript(
+            BASE,
+            "CREATE VIEW hourly AS SELECT window_end, MAX(n) AS n FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(window_time), INTERVAL '1' HOUR)) $group");
+    Catalog catalog = applyScript(running, "CREATE VIEW v AS SELECT * FROM hourly WHERE n > 1");
 
     assertThatThrownBy(
-            () -> LongWindowReaders.checkChange(BASE, catalog, Set.of(getView(catalog).tableId())))
-        .hasMessageContaining("view v cannot begin to read daily");
+            () ->
+                LongWindowReaders.checkChange(running, catalog, Set.of(getView(catalog).tableId())))
+        .hasMessageContaining("view v cannot begin to read hourly");
   }
 
   @Test

@@ -137,7 +137,7 @@ class ViewChainTest {
   }
 
   @Test
-  void readerOfALongWindowMustStartWithItsUpstreamView() {
+  void onlyANewViewCanBeginToReadARunningLongWindow() {
     String day =
         """
         CREATE OR REPLACE VIEW daily AS SELECT window_end, k, SUM(i) AS total
@@ -148,7 +148,12 @@ class ViewChainTest {
     Set<Integer> usedIds = Set.of(CATALOG.tables().getFirst().id());
     Catalog both = applyScript(running, reader);
 
-    assertThatThrownBy(() -> LongWindowReaders.checkChange(running, both, usedIds))
+    Catalog unrelated =
+        applyScript(running, "CREATE VIEW busy AS SELECT k FROM $windows $group, k");
+    assertThat(both.findView("busy").orElseThrow().findUpstreamName()).contains("daily");
+    LongWindowReaders.checkChange(running, both, usedIds);
+    assertThatThrownBy(
+            () -> LongWindowReaders.checkChange(unrelated, applyScript(unrelated, reader), usedIds))
         .hasMessageContaining("view busy cannot begin to read daily");
     LongWindowReaders.checkChange(running, both, Set.of());
     LongWindowReaders.checkChange(CATALOG, both, usedIds);

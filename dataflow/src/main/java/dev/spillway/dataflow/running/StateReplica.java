@@ -258,7 +258,10 @@ public final class StateReplica {
   /** Keeps the table only if it can reach {@code step} by adding input and expiring steps. */
   private void moveToStep(Step step) {
     Step previous = tableStep;
-    if (previous != null && !isContinued(previous, step)) {
+    if (previous != null && step.stateStartMillis() < previous.stateStartMillis()) {
+      // The view has taken over the past of its upstream view, which can be large.
+      startAgain();
+    } else if (previous != null && !isContinued(previous, step)) {
       discardTable();
     } else if (previous != null && step.startMillis() < previous.startMillis()) {
       startAgain();

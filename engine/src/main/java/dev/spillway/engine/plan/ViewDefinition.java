@@ -127,6 +127,13 @@ public record ViewDefinition(
     return shape instanceof ViewShape.Derived derived ? derived.inputs() : List.of();
   }
 
+  /** See {@link ViewShape.Aggregation#upstreamName}. */
+  public Optional<String> findUpstreamName() {
+    return shape instanceof ViewShape.Aggregation aggregation
+        ? aggregation.upstreamName()
+        : Optional.empty();
+  }
+
   public Optional<FanOut> findFanOut() {
     return shape instanceof ViewShape.Derived derived ? derived.fanOut() : Optional.empty();
   }

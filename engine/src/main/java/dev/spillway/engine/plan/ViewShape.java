@@ -9,8 +9,16 @@ import java.util.Optional;
 /** What a {@link ViewDefinition} reads, and whether it aggregates that. */
 public sealed interface ViewShape {
 
-  /** The view publishes groups of the records of its table. */
-  record Aggregation() implements ViewShape {}
+  /**
+   * The view publishes groups of the records of its table.
+   *
+   * @param upstreamName the view from whose text it has its aggregate, if that publishes too
+   */
+  record Aggregation(Optional<String> upstreamName) implements ViewShape {
+    public Aggregation() {
+      this(Optional.empty());
+    }
+  }
 
   /**
    * The view publishes one row for each record, or element, that passes its filter. Its group keys
@@ -40,7 +48,12 @@ public sealed interface ViewShape {
 
   default void writeTo(WireWriter writer) {
     switch (this) {
-      case Aggregation _ -> writer.writeByte(0);
+      case Aggregation(Optional<String> upstreamName) -> {
+        writer.writeByte(upstreamName.isEmpty() ? 0 : 3);
+        if (upstreamName.isPresent()) {
+          writer.writeString(upstreamName.get());
+        }
+      }
       case RowStream _ -> writer.writeByte(1);
       case Derived derived -> {
         writer.writeByte(2).writeList(derived.inputs, ViewDefinition::writeTo);
@@ -61,6 +74,7 @@ public sealed interface ViewShape {
               reader.readList(ViewDefinition::readFrom),
               reader.readList(Column::readFrom),
               reader.readOptional(FanOut::readFrom));
+      case 3 -> new Aggregation(Optional.of(reader.readString()));
       default -> throw new FormatException("unknown tag " + tag + " of a view's shape");
     };
   }

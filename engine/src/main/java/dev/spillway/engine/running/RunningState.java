@@ -104,7 +104,7 @@ public final class RunningState implements AutoCloseable {
   /** Adds a chunk of a committed pane to the open step. It skips the keys of other key groups. */
   public void addRows(ByteBuffer paneChunk) {
     WindowMerger merger = new WindowMerger(view.id(), Optional.of(view));
-    merger.add(paneChunk);
+    merger.addSegment(paneChunk);
     GroupTable table = merger.getGroups();
     maxGroupBytes = Math.max(maxGroupBytes, table.getMaxGroupBytes());
     int[][] groupsByShard = layout.splitGroups(table);

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.spill.BlockStore;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Merges a part of a longer window, and commits its unfinalized groups. */
@@ -33,6 +34,15 @@ sealed class PaneStage extends ViewStage implements Stage.Committing
   @Override
   public List<Expression> listFinalExpressions() {
     return List.of();
+  }
+
+  @Override
+  public void addRows(WindowMerger table, ByteBuffer rows) {
+    if (listInputs().getFirst() instanceof StageInput.Segments) {
+      table.addSegment(rows);
+    } else {
+      table.add(rows);
+    }
   }
 
   /** A pane is not ranked, so its runs stay in key order. */

@@ -274,12 +274,15 @@ final class CatalogSwitch {
   /** Running state begins again at the switch, unless the new version can continue it. */
   private long getStateStart(OutputState output, ViewDefinition view, long switchMillis) {
     if (!view.window().hasRunningState()) {
+      output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
       return 0;
     }
     OutputState.Version previous = output.getVersionBefore(switchMillis);
-    return hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)
-        ? previous.stateStartMillis()
-        : switchMillis;
+    if (hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)) {
+      return previous.stateStartMillis();
+    }
+    output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
+    return switchMillis;
   }
 
   /** Compares columns by their names and types, because the table may have reordered them. */

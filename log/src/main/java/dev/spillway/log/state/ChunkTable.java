@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -183,6 +184,12 @@ public final class ChunkTable {
   void add(ChunkDescriptor descriptor, int referenceCount) {
     holds.recordAddition(descriptor.chunkId());
     put(descriptor, referenceCount);
+  }
+
+  /** Adds a reference to a chunk that has one. */
+  void retain(long chunkId) {
+    Entry entry = Objects.requireNonNull(entries.get(chunkId));
+    put(entry.descriptor(), entry.referenceCount() + 1);
   }
 
   private void put(ChunkDescriptor descriptor, int referenceCount) {

@@ -173,10 +173,12 @@ final class InnerViewTable {
             rootOutput.getLostHistory());
         continue;
       }
-      long stateStartMillis =
-          keepsState && member.window().hasRunningState()
-              ? output.getVersionBefore(switchMillis).stateStartMillis()
-              : switchMillis;
+      long stateStartMillis = switchMillis;
+      if (keepsState && member.window().hasRunningState()) {
+        stateStartMillis = output.getVersionBefore(switchMillis).stateStartMillis();
+      } else {
+        output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
+      }
       output.switchVersion(
           switchMillis,
           switchMillis,

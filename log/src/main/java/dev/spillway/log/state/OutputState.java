@@ -328,8 +328,14 @@ final class OutputState {
     if (eventSteps != null) {
       return eventSteps.getSealedMillis();
     }
+    long maxMillis =
+        findStateLog()
+            .flatMap(StateLog::findPendingCopy)
+            .map(StateCopy::startMillis)
+            .orElse(getEndMillis());
     return Math.min(
-        getEndMillis(), derivedInput == null ? nowMillis : derivedInput.getClockMillis(nowMillis));
+        Math.min(maxMillis, getEndMillis()),
+        derivedInput == null ? nowMillis : derivedInput.getClockMillis(nowMillis));
   }
 
   Optional<StateLog> findStateLog() {
@@ -365,7 +371,7 @@ final class OutputState {
     return Optional.of(
         new WindowStarts(
             version.view.orElseThrow().window().withEventTime(Optional.empty()),
-            Math.max(version.stateStartMillis, restartMillis)));
+            Math.max(stateLog.getOriginMillis(version.stateStartMillis), restartMillis)));
   }
 
   /**

@@ -46,6 +46,7 @@ public final class StateLog {
   private final NavigableSet<Long> paneStarts = new TreeSet<>();
 
   private @Nullable Compaction compaction;
+  private @Nullable StateCopy copy;
   private long byteCount;
 
   /** Whether a pane has been added since the planner was last asked. */
@@ -120,9 +121,46 @@ public final class StateLog {
         .map(entry -> entry.getValue() instanceof StepWindow window ? window : null);
   }
 
-  /** Returns the start of the first incomplete pane, or the highest long. */
+  /** Returns the start of the first input that is not committed in it, or the highest long. */
   public long getFirstPaneStart() {
+    if (findPendingCopy().isPresent()) {
+      return 0;
+    }
     return Objects.requireNonNullElse(paneStarts.ceiling(getUnpublishedMillis()), Long.MAX_VALUE);
+  }
+
+  Optional<StateCopy> findPendingCopy() {
+    return Optional.ofNullable(copy).filter(StateCopy::isPending);
+  }
+
+  void setCopy(StateCopy planned) {
+    copy = planned;
+  }
+
+  /** Forgets a copy whose aggregate is replaced by {@code switchMillis}, before it had a step. */
+  void cancelCopy(long switchMillis) {
+    if (copy != null && switchMillis <= copy.startMillis()) {
+      copy = null;
+    }
+  }
+
+  /** Adds the {@code copied} segments. Its steps then have another start, and begin again. */
+  List<Command.CommitResult> completeCopy(
+      StateCopy completed, List<StateSegment> copied, ChunkTable chunks) {
+    copy = completed;
+    copied.forEach(this::addSegment);
+    copied.stream().flatMap(StateSegment::streamChunkIds).forEach(chunks::retain);
+    return output.getPendingWindows().values().stream()
+        .filter(step -> step instanceof StepWindow && !step.isSkipped())
+        .flatMap(step -> step.startGeneration().stream())
+        .toList();
+  }
+
+  /** Returns when the state of a version with {@code stateStartMillis} began, in any view. */
+  long getOriginMillis(long stateStartMillis) {
+    return copy != null && copy.startMillis() == stateStartMillis
+        ? copy.originMillis().orElse(stateStartMillis)
+        : stateStartMillis;
   }
 
   void openPane(Pane pane) {
@@ -233,7 +271,11 @@ public final class StateLog {
     paneStarts.headSet(getUnpublishedMillis()).clear();
     Optional<Step> first = findStepFrom(0);
     deleteBefore(first.map(Step::windowStartMillis).orElse(Long.MAX_VALUE), chunks);
-    if (compaction == null && hasNewPane && first.isPresent() && !segments.isEmpty()) {
+    if (compaction == null
+        && hasNewPane
+        && findPendingCopy().isEmpty()
+        && first.isPresent()
+        && !segments.isEmpty()) {
       hasNewPane = false;
       compaction =
           planner
@@ -260,6 +302,7 @@ public final class StateLog {
     reader.readList(StateSegment::readFrom).forEach(this::addSegment);
     restarts.addAll(reader.readList(WireReader::readVarLong));
     planner.restore(reader);
+    copy = reader.readOptional(StateCopy::readFrom).orElse(null);
     hasNewPane = reader.readBoolean();
     if (reader.readBoolean()) {
       ViewDefinition view = findStepFrom(0).orElseThrow().view();
@@ -275,6 +318,7 @@ public final class StateLog {
     writer.writeList(segments.values(), StateSegment::writeTo);
     writer.writeList(restarts, (millis, target) -> target.writeVarLong(millis));
     planner.writeTo(writer);
+    writer.writeOptional(Optional.ofNullable(copy), StateCopy::writeTo);
     writer.writeBoolean(hasNewPane).writeBoolean(compaction != null);
     if (compaction != null) {
       compaction.writeSpanAndProgress(writer.writeEnum(compaction.getKind()));

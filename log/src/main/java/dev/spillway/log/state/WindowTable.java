@@ -387,6 +387,8 @@ public final class WindowTable {
     if (entryVersion > 4) {
       advanceColumnSwitches(catalog, nowMillis);
     }
+    List<ViewDefinition> newViews =
+        catalog.views().stream().filter(view -> !views.containsKey(view.id())).toList();
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
         OutputState.Version version = OutputState.Version.forView(view, settings);
@@ -429,6 +431,7 @@ public final class WindowTable {
       }
     }
     indexViews();
+    newViews.forEach(view -> StateCopy.planCopies(view, catalog, views));
   }
 
   /** The input before a new or changed WATERMARK column can have any time that was accepted. */
@@ -883,6 +886,17 @@ public final class WindowTable {
   }
 
   void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
+    for (StateLog log : stateLogs) {
+      log.findPendingCopy()
+          .ifPresent(
+              copy ->
+                  releaseChunks(
+                      copy.tryComplete(
+                          log,
+                          Optional.ofNullable(views.get(copy.sourceId())),
+                          chunks,
+                          nowMillis)));
+    }
     for (OutputState output : keyedTables.values()) {
       publishWindows(output, nowMillis, listener);
       output

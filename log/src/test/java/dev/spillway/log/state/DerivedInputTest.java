@@ -137,6 +137,51 @@ class DerivedInputTest {
         .containsExactly("-4 to 1: 1", "1 to 2: skipped", "2 to 3: 1", "2 to 4: 1");
   }
 
+  @Test
+  void newReaderWaitsForThePanesOfItsUpstreamViewAndSharesThem() {
+    ViewDefinition upstream = startReader();
+    runSeconds(2, LEFT_ID);
+    assertThat(listWindows()).isEmpty();
+
+    runSeconds(1);
+    sequencer.setViews(upstream);
+    assertThat(sequencer.state.getWindows().getStateLogs().getFirst().streamChunkIds())
+        .isNotEmpty()
+        .noneMatch(sequencer.state::isGarbage);
+  }
+
+  @Test
+  void newReaderHasTheWindowStartsOfItsUpstreamView() {
+    startReader();
+    runSeconds(2);
+
+    assertThat(listWindows()).containsExactly("-1 to 4: 1", "0 to 5: 1");
+  }
+
+  @Test
+  void newReaderWithAnotherAggregateTakesNoState() {
+    ViewDefinition upstream = startReader();
+    sequencer.setViews(
+        createScan(VIEW_ID, SLIDING, new Expression.Literal(Expression.Literal.TRUE.type(), false)),
+        upstream);
+    runSeconds(2);
+
+    assertThat(listWindows()).containsExactly("3 to 4: 1", "3 to 5: 1");
+  }
+
+  /** Adds a reader at second 3, whose last pane is not committed. Returns its upstream view. */
+  private ViewDefinition startReader() {
+    ViewDefinition upstream = createScan(LEFT_ID, SLIDING, Expression.Literal.TRUE);
+    sequencer.setViews(upstream);
+    runSeconds(2);
+    runSeconds(1, LEFT_ID);
+    sequencer.setViews(
+        createScan(VIEW_ID, SLIDING, Expression.Literal.TRUE)
+            .withShape(new ViewShape.Aggregation(Optional.of(upstream.name()))),
+        upstream);
+    return upstream;
+  }
+
   private void loseSecondInput() {
     runSeconds(1);
     runSeconds(1, LEFT_ID);
@@ -155,7 +200,7 @@ class DerivedInputTest {
   private static ViewDefinition createScan(int id, Window window, Expression filter) {
     return new ViewDefinition(
         id,
-        "v",
+        "v" + id,
         "",
         TABLE_ID,
         window,
@@ -219,6 +264,10 @@ class DerivedInputTest {
   private Optional<PendingInterval> findClosedInterval(Set<Integer> stalledIds) {
     return sequencer.state.getWindows().listIncompleteIntervals().stream()
         .filter(interval -> interval.isClosed(sequencer.timeMillis))
+        .filter(
+            interval ->
+                !(interval instanceof StepWindow step
+                    && step.getLog().getFirstPaneStart() < step.endMillis()))
         .filter(interval -> !stalledIds.contains(interval.outputId().definitionId()))
         .findFirst();
   }

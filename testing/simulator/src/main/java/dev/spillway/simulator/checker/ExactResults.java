@@ -125,11 +125,11 @@ final class ExactResults implements Checker {
 
   private void checkDerivedWindow(PublishedWindows window, List<String> rows, boolean hasAllParts) {
     long startMillis = window.getWindowStart(window.startMillis());
-    long lengthMillis = window.startMillis() + window.windowMillis() - startMillis;
+    long endMillis = window.startMillis() + window.windowMillis();
     checkEqual(
         window,
-        "a valid length",
-        DerivedViews.isValidLength(window.outputName(), lengthMillis),
+        "valid bounds",
+        DerivedViews.hasValidBounds(window.outputName(), startMillis, endMillis),
         true);
     DerivedViews.Expectation expected =
         DerivedViews.computeWindow(

@@ -31,6 +31,16 @@ public final class DerivedViews {
   private static final String SLIDING =
       "HOP(TABLE %s, DESCRIPTOR(arrival_time), INTERVAL '0.5' SECOND, INTERVAL '2' SECOND)";
 
+  /** It has enough steps to be packed. */
+  private static final String FINE =
+      "HOP(TABLE %s, DESCRIPTOR(arrival_time), INTERVAL '0.2' SECOND, INTERVAL '8' SECOND)";
+
+  /** A reader starts inside one of its steps. */
+  private static final String RUNNING =
+      "CUMULATE(TABLE %s, DESCRIPTOR(arrival_time), INTERVAL '3' SECOND, INTERVAL '1' HOUR)";
+
+  private static final String LATE_PREFIX = "late_";
+
   private static final String PLAIN_TOTALS =
       "SELECT product, total FROM " + sumBy("product", WITH_PANES, "events");
 
@@ -54,14 +64,23 @@ public final class DerivedViews {
           + createView(
               "sliding_peaks", selectPeaks("HOP", "INTERVAL '1' SECOND, INTERVAL '4' SECOND"))
           + createView("regrouped", REGROUPED_TOTALS)
-          + createView("plain", PLAIN_TOTALS);
+          + createView("plain", PLAIN_TOTALS)
+          + createView("fine", "SELECT product, total FROM " + sumBy("product", FINE, "events"))
+          + createView(
+              "running", "SELECT product, total FROM " + sumBy("product", RUNNING, "events"));
 
-  /** The rows stay the same. One join restarts, one keeps its state, and two views swap plans. */
+  /**
+   * The rows stay the same. One join restarts, one keeps its state, two views swap plans, and three
+   * get a reader.
+   */
   static final String CHANGES =
       createView("orders", joinOrders("SUM(amount + 0)"))
           + createView("best", selectBest("a.total = b.most"))
           + createView("regrouped", PLAIN_TOTALS)
-          + createView("plain", REGROUPED_TOTALS);
+          + createView("plain", REGROUPED_TOTALS)
+          + createLateReader("best")
+          + createLateReader("fine")
+          + createLateReader("running");
 
   /** Replaces two of {@link EventTimeView} by second aggregations with the same rows. */
   static String regroupByEventTime(String total) {
@@ -99,6 +118,15 @@ public final class DerivedViews {
     return "CREATE OR REPLACE VIEW %s%s AS %s;\n".formatted(NAME_PREFIX, name, query);
   }
 
+  private static String createLateReader(String name) {
+    return createView(LATE_PREFIX + name, "SELECT * FROM " + NAME_PREFIX + name);
+  }
+
+  /** Returns the name without its prefixes. A late reader has the windows of its upstream view. */
+  private static String getBaseName(String viewName) {
+    return viewName.substring(NAME_PREFIX.length()).replace(LATE_PREFIX, "");
+  }
+
   private static String sumBy(String keys, String window, String table) {
     return "(SELECT window_start, window_end, window_time, product, SUM(amount) AS total FROM TABLE(%s) GROUP BY window_start, window_end, %s)"
         .formatted(window.formatted(table), keys);
@@ -128,9 +156,12 @@ public final class DerivedViews {
     return viewName.startsWith(NAME_PREFIX);
   }
 
-  /** Returns whether a window of that length can be one of the view's. Only one view restarts. */
-  public static boolean isValidLength(String viewName, long lengthMillis) {
-    return switch (viewName.substring(NAME_PREFIX.length())) {
+  /** Returns whether a window can be one of the view's. Only one view restarts. */
+  public static boolean hasValidBounds(String viewName, long startMillis, long endMillis) {
+    long lengthMillis = endMillis - startMillis;
+    return switch (getBaseName(viewName)) {
+      case "fine" -> lengthMillis == 8000;
+      case "running" -> startMillis == (endMillis - 1) / 3_600_000 * 3_600_000;
       case "orders" -> lengthMillis <= 2000;
       case "best" -> lengthMillis == 2000;
       case "peaks" -> lengthMillis == 3000;
@@ -141,7 +172,7 @@ public final class DerivedViews {
 
   public static Expectation computeWindow(
       String viewName, long startMillis, long endMillis, Events source) {
-    String name = viewName.substring(NAME_PREFIX.length());
+    String name = getBaseName(viewName);
     if (name.endsWith("peaks")) {
       return computePeaks(startMillis, endMillis, source);
     }

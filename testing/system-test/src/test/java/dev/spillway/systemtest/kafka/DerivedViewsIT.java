@@ -57,8 +57,14 @@ class DerivedViewsIT {
         GROUP BY window_start, window_end, product;
       CREATE VIEW failing AS SELECT SUM(share) AS total FROM (
           SELECT window_end, 1 / product AS share FROM click_counts WHERE product = 0)
-        GROUP BY window_end;
+                GROUP BY window_end;
+      CREATE VIEW totals AS SELECT window_start, window_end, product, COUNT(*) AS n
+        FROM TABLE(HOP(TABLE purchases, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
+        GROUP BY window_start, window_end, product;
       """;
+
+  private static final String LATE_READER =
+      "CREATE VIEW late AS SELECT 0 AS product, SUM(n) AS n FROM totals GROUP BY window_end";
 
   private static final long INNER_STEP_MILLIS = 500;
   private static final int ROUND_CLICK_COUNT = 10_000;
@@ -93,6 +99,7 @@ class DerivedViewsIT {
                 return !cluster.getWorkers().isEmpty();
               });
       sendRound(producer);
+      var _ = cluster.executeSql(1, LATE_READER);
       cluster.getNode(0).kill();
       sendRound(producer);
       producer.flush();
@@ -103,7 +110,9 @@ class DerivedViewsIT {
       assertCounts(cluster, "unclicked", this::countUnclicked);
       assertCounts(cluster, "hottest", this::countHottest);
       assertCounts(cluster, "peaks", this::countPeaks);
+      assertCounts(cluster, "late", (_, endMillis) -> countAllPurchases(endMillis));
       assertStream(cluster);
+
       assertFailuresAreDeadLetters(cluster);
     }
   }
@@ -143,6 +152,11 @@ class DerivedViewsIT {
     long maxCount = counts.values().stream().reduce(0L, Math::max);
     counts.values().removeIf(count -> count < maxCount);
     return counts;
+  }
+
+  private Map<Integer, Long> countAllPurchases(long endMillis) {
+    return Map.of(
+        0, countProducts(purchases, 0, endMillis).values().stream().reduce(0L, Long::sum));
   }
 
   private Map<Integer, Long> countPeaks(long startMillis, long endMillis) {
