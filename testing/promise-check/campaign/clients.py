@@ -1,4 +1,4 @@
-"""Runs the recorders of both workloads, and the Java checker."""
+"""Runs the recorders of all workloads, and the Java checker."""
 
 import os
 import signal
@@ -18,7 +18,7 @@ HISTORY_FILE_NAME = "history.zst"
 
 @contextmanager
 def start_recorders(options: Options, installation: Path, cluster: Cluster) -> Iterator[None]:
-    """Starts the load. On exit, waits until both recorders have read all results."""
+    """Starts the load. On exit, waits until all recorders have read all results."""
     directory = options.output_directory
     addresses = [node.network.address for node in cluster.nodes]
     main_command = [
@@ -32,10 +32,15 @@ def start_recorders(options: Options, installation: Path, cluster: Cluster) -> I
         *(sys.executable, "-m", "campaign.large_state.recorder", str(directory)),
         *(str(options.seconds), str(options.large_state_rate), *addresses),
     ]
+    joins_command = [
+        *(sys.executable, "-m", "campaign.joins.recorder", str(directory)),
+        *(str(options.seconds), *addresses),
+    ]
     cluster.event_log.append(kind="load start", seed=options.seed)
     with (
         start_process_group(main_command, directory / "recorder.log"),
         start_process_group(large_state_command, directory / "large-state-recorder.log"),
+        start_process_group(joins_command, directory / "joins-recorder.log"),
     ):
         yield
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .disk import LoopDisk, mount_tmpfs
 from .host import Host
+from .installation import SQL_FILES
 from .json_log import JsonLog
 from .network import HostNetwork, create_bridge
 from .options import Options
@@ -116,7 +117,7 @@ def write_config(config_file: Path, installation: Path, nodes: list[Host]) -> No
         "node.cores": 1,
         "kafka.port": KAFKA_PORT,
         "http.port": HTTP_PORT,
-        "sql.files": f"{installation}/schema.sql,{installation}/large-state.sql",
+        "sql.files": ",".join(str(installation / file.name) for file in SQL_FILES),
         "sql.udf-jars": installation / "lib/examples/curio-udf.jar",
         "limits.max-delay-ms": 4000,  # Low enough to cause refusals.
         "router.max-workers": MAX_WORKERS_PER_NODE * len(nodes),

@@ -10,6 +10,11 @@ from .processes import run_command
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 CHECKOUT = PACKAGE_DIRECTORY.parents[2]
+SQL_FILES = (
+    PACKAGE_DIRECTORY.parent / "schema.sql",
+    PACKAGE_DIRECTORY / "large_state/large-state.sql",
+    PACKAGE_DIRECTORY / "joins/joins.sql",
+)
 
 
 def build_installation(directory: Path) -> None:
@@ -24,7 +29,7 @@ def build_installation(directory: Path) -> None:
     shutil.copytree(CHECKOUT / "cli/target/lib", directory / "lib")
     shutil.copytree(CHECKOUT / "testing/promise-check/target/lib", directory / "check/lib")
     shutil.copy(CHECKOUT / "testing/promise-check/target/promise-check.jar", directory / "check")
-    shutil.copy(CHECKOUT / "testing/promise-check/schema.sql", directory)
-    shutil.copy(PACKAGE_DIRECTORY / "large_state/large-state.sql", directory)
+    for file in SQL_FILES:
+        shutil.copy(file, directory)
     library = directory / "preload.so"
     run_command("cc", "-O2", "-shared", "-fPIC", "-o", library, PACKAGE_DIRECTORY / "preload.c")

@@ -2,8 +2,11 @@
 
 import http.client
 import os
+import random
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
+from datetime import datetime
 
 # Every host has its own network namespace, so these ports are always free.
 INTERNAL_PORT = 15070
@@ -14,6 +17,8 @@ TOKEN_VARIABLE = "SPILLWAY_TOKEN"
 CONNECT_TIMEOUT_SECONDS = 1
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 RETRIABLE_STATUSES = (429, 503)
+NO_RESPONSE = 0
+RETRY_DELAY_SECONDS = 0.2
 
 
 @contextmanager
@@ -32,6 +37,45 @@ def send_request(
         connection.sock.settimeout(timeout_seconds)
         connection.request("GET" if body is None else "POST", path, body, all_headers)
         yield connection.getresponse()
+
+
+class RetryingClient:
+    """Repeats a request on random nodes until it has a final answer, or until `deadline`."""
+
+    def __init__(self, addresses: list[str], deadline: float) -> None:
+        self._addresses = addresses
+        self._deadline = deadline
+        self._address = addresses[0]
+
+    def select_random_node(self) -> None:
+        """Changes the node of the next attempt."""
+        self._address = random.choice(self._addresses)
+
+    def deliver_request(
+        self,
+        path: str,
+        timeout_seconds: float,
+        headers: dict[str, str] | None = None,
+        body: bytes | None = None,
+    ) -> tuple[int, str]:
+        """Returns the status and body of the last attempt, or `NO_RESPONSE` and its error."""
+        status, text = NO_RESPONSE, ""
+        while time.monotonic() < self._deadline:
+            try:
+                with send_request(self._address, path, timeout_seconds, headers, body) as response:
+                    status, text = response.status, response.read().decode()
+            except CONNECTION_ERRORS as error:
+                status, text = NO_RESPONSE, str(error)
+            if status not in (NO_RESPONSE, *RETRIABLE_STATUSES):
+                break
+            self.select_random_node()
+            time.sleep(RETRY_DELAY_SECONDS)
+        return status, text
+
+
+def parse_millis(timestamp: str) -> int:
+    """Converts ISO 8601 to epoch milliseconds."""
+    return round(datetime.fromisoformat(timestamp).timestamp() * 1000)
 
 
 def create_kcat_command(address: str, topic: str) -> list[str]:

@@ -4,8 +4,8 @@ import json
 import subprocess
 from collections import Counter
 
-from ..protocols import create_kcat_command
-from .history import KAFKA_READER, History, compute_digest, parse_millis
+from ..protocols import create_kcat_command, parse_millis
+from .history import KAFKA_READER, History, compute_digest
 from .workload import View
 
 
@@ -27,7 +27,7 @@ def read_topic(view: View, address: str, history: History, timeout_seconds: int)
             previous_offset, previous_start = positions.get(partition, (-1, 0))
             if int(offset) != previous_offset + 1 or start < previous_start:
                 message = f"offset {offset} of partition {partition} is out of order"
-                history.errors.append(view=view.name, reader=KAFKA_READER, message=message)
+                history.record_error(view.name, KAFKA_READER, message)
             positions[partition] = (int(offset), start)
             row_counts[start] += 1
             digests[start] += compute_digest(row)

@@ -9,10 +9,10 @@ from functools import partial
 from pathlib import Path
 
 from ..processes import map_parallel
+from ..stream_reader import StreamReader
 from .history import LATER_READER, LIVE_READER, History, get_arrival_millis
 from .kafka_reader import read_topic
 from .producer import Producer, Traffic
-from .stream_reader import StreamReader
 from .workload import LARGE_TOP, TRIAL_TOP, VIEWS, WIDE_TOTALS, View
 
 CATCH_UP_TIMEOUT_SECONDS = 120
@@ -50,7 +50,9 @@ def record_history(
     horizon_millis = FORK_CONTEXT.Value("q", sys.maxsize)
 
     def follow_view(reader_name: str, deadline: float, view: View) -> None:
-        StreamReader(reader_name, view, addresses, history).read_until(
+        record_window = partial(history.record_window, view.name, reader_name)
+        record_error = partial(history.record_error, view.name, reader_name)
+        StreamReader(view.name, addresses, record_window, record_error).read_until(
             lambda end_millis: end_millis >= horizon_millis.value or time.monotonic() > deadline
         )
 

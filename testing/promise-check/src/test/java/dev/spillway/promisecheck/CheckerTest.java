@@ -419,6 +419,19 @@ class CheckerTest {
     assertThat(report.contains("no progress of ASSIGNED on dead_letters")).isEqualTo(isStall);
   }
 
+  @ParameterizedTest
+  @CsvSource({"sales, false", "checked_events, true", "trials, true"})
+  void skipsOnlyDeadLettersOfTheJoinsWorkload(String table, boolean isViolation) {
+    List<Entry> entries = SampleHistory.createEntries();
+    String json =
+        "{\"table\":\"%s\",\"window_start\":\"%s\",\"payload\":\"{}\"}"
+            .formatted(table, formatTime(START));
+    editRows(EVERY_READER, "dead_letters", rows -> repeatRow(rows, new Entry.Row(0, START, json)))
+        .accept(entries);
+    assertThat(Checker.checkHistory(entries).getViolatedPromises().contains(Promise.DEAD_LETTERS))
+        .isEqualTo(isViolation);
+  }
+
   @Test
   void hasDefectForEveryPromise() {
     assertThat(listDefects().map(Defect::promise)).containsAll(Arrays.asList(Promise.values()));

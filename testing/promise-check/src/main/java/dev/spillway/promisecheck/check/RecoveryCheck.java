@@ -59,15 +59,18 @@ final class RecoveryCheck {
   }
 
   private void addFetch(Entry.Fetch fetch) {
-    addRead(fetch.reader(), fetch.topic(), fetch.timeMillis());
     if (fetch.topic().equals(View.DEAD_LETTERS)) {
+      List<Entry.Row> rows =
+          fetch.rows().stream().filter(row -> !Topics.isOfJoinsWorkload(row)).toList();
+      if (rows.isEmpty()) {
+        return;
+      }
       NavigableMap<Long, Long> storeTimes =
           deadLetterStoreTimes.computeIfAbsent(
               formatClient(fetch.reader(), fetch.topic()), _ -> new TreeMap<>());
-      fetch
-          .rows()
-          .forEach(row -> storeTimes.merge(fetch.timeMillis(), findStoreTime(row), Math::min));
+      rows.forEach(row -> storeTimes.merge(fetch.timeMillis(), findStoreTime(row), Math::min));
     }
+    addRead(fetch.reader(), fetch.topic(), fetch.timeMillis());
   }
 
   /** Returns when the event of {@code deadLetter} was acknowledged or, failing that, first sent. */

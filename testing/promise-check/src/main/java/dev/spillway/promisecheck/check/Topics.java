@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * checks that readers agree, and that the rows are in order.
  */
 final class Topics {
+  private static final String JOINS_TABLE = "sales";
+
   private final Report report;
   private final Map<TopicPartition, NavigableMap<Long, Entry.Row>> partitions = new HashMap<>();
   private final Map<TopicPartition, Long> horizonOffsets = new HashMap<>();
@@ -58,6 +60,13 @@ final class Topics {
         .toList();
   }
 
+  /**
+   * Returns whether the oracle in campaign/joins checks {@code deadLetter}, instead of this one.
+   */
+  static boolean isOfJoinsWorkload(Entry.Row deadLetter) {
+    return Json.parse(deadLetter.json()).path("table").asText().equals(JOINS_TABLE);
+  }
+
   private void addFetch(Entry.Fetch fetch) {
     var partition = new TopicPartition(fetch.topic(), fetch.partition());
     NavigableMap<Long, Entry.Row> rows =
@@ -78,6 +87,9 @@ final class Topics {
     View view = findView(partition.topic());
     long previousStart = Long.MIN_VALUE;
     for (Entry.Row row : rows.values()) {
+      if (partition.topic().equals(View.DEAD_LETTERS) && isOfJoinsWorkload(row)) {
+        continue;
+      }
       JsonNode json = Json.parse(row.json());
       boolean isReceipt = partition.topic().equals(View.RECEIPTS);
       View windowView = isReceipt ? findView(json.path("view").asText()) : view;

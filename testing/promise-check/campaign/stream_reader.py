@@ -6,9 +6,8 @@ import time
 from collections.abc import Callable, Iterator
 from http.client import HTTPResponse
 
-from ..protocols import CONNECTION_ERRORS, RETRIABLE_STATUSES, send_request
-from .history import History, compute_digest, parse_millis
-from .workload import View
+from .json_log import JsonObject
+from .protocols import CONNECTION_ERRORS, RETRIABLE_STATUSES, parse_millis, send_request
 
 READ_TIMEOUT_SECONDS = 5
 CONNECTION_LIFETIME_SECONDS = 7
@@ -28,13 +27,19 @@ def parse_events(response: HTTPResponse) -> Iterator[dict[str, str]]:
 
 
 class StreamReader:
-    """Records every window of `view`, from the earliest one."""
+    """Passes every window of a view, from the earliest one, to `record_window`."""
 
-    def __init__(self, name: str, view: View, addresses: list[str], history: History) -> None:
-        self._name = name
-        self._view = view
+    def __init__(
+        self,
+        view_name: str,
+        addresses: list[str],
+        record_window: Callable[[JsonObject], None],
+        record_error: Callable[[str], None],
+    ) -> None:
+        self._view_name = view_name
         self._addresses = addresses
-        self._history = history
+        self._record_window = record_window
+        self._record_error = record_error
         self._last_event_id = ""
         self._window_end_millis = 0
 
@@ -49,7 +54,7 @@ class StreamReader:
     def _read_connection(self, is_done: Callable[[int], bool]) -> None:
         address = random.choice(self._addresses)
         headers = {"Last-Event-ID": self._last_event_id} if self._last_event_id else {}
-        path = f"/v1/views/{self._view.name}/stream" + ("" if headers else "?from=earliest")
+        path = f"/v1/views/{self._view_name}/stream" + ("" if headers else "?from=earliest")
         with send_request(address, path, READ_TIMEOUT_SECONDS, headers) as response:
             if response.status != 200:
                 if response.status not in RETRIABLE_STATUSES:
@@ -69,16 +74,5 @@ class StreamReader:
         if "data" in fields:
             window = json.loads(fields["data"])
             self._window_end_millis = parse_millis(window["window_end"])
-            self._history.windows.append(
-                view=self._view.name,
-                reader=self._name,
-                start=parse_millis(window["window_start"]),
-                acknowledged_count=window["acknowledged_count"],
-                dead_letter_count=window["dead_letter_count"],
-                row_count=len(window["rows"]),
-                digest=sum(map(compute_digest, window["rows"])),
-            )
+            self._record_window(window)
         self._last_event_id = fields.get("id", self._last_event_id)
-
-    def _record_error(self, message: str) -> None:
-        self._history.errors.append(view=self._view.name, reader=self._name, message=message)
