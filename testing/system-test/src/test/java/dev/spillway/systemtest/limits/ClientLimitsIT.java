@@ -1,5 +1,6 @@
 package dev.spillway.systemtest.limits;
 
+import static dev.spillway.systemtest.limits.MinimumHeapNode.MAX_CONNECTION_COUNT;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.assertRefusal;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.defineQuery;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.defineTable;
@@ -45,7 +46,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each limit on connections, requests and groups. The node stays exact while it is at them. */
 class ClientLimitsIT {
-  private static final int MAX_CONNECTION_COUNT = 10_000;
   private static final int MAX_GROUP_COUNT = 10_000;
 
   private final List<Socket> sockets = new ArrayList<>();
@@ -104,8 +104,7 @@ class ClientLimitsIT {
     } while (statusLine.endsWith("200") && ++acceptedCount < MAX_CONNECTION_COUNT);
 
     assertThat(statusLine).isEqualTo("HTTP/1.1 429");
-    // The collector may keep a part of the heap for itself.
-    assertThat(acceptedCount).isBetween(1400, 2 * 768);
+    assertThat(acceptedCount).isEqualTo(MAX_CONNECTION_COUNT - MAX_CONNECTION_COUNT / 64);
     for (Socket socket : sockets.subList(0, 10)) {
       socket.close();
     }

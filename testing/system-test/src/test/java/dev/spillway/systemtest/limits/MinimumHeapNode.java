@@ -23,12 +23,16 @@ import java.util.stream.IntStream;
 final class MinimumHeapNode implements AutoCloseable {
   static final ObjectMapper JSON = new ObjectMapper();
 
+  /** The default for HTTP follows the machine's limit of open files, so the node gets this one. */
+  static final int MAX_CONNECTION_COUNT = 10_000;
+
   private final ManualCluster cluster;
 
   MinimumHeapNode(Path directory) throws IOException {
     cluster = new ManualCluster(directory, 1);
     cluster.setVariable("SPILLWAY_JAVA_OPTS", "-Xmx768m -XX:ActiveProcessorCount=2");
     cluster.setSetting("router.max-workers", 0);
+    cluster.setSetting("http.max-connections", MAX_CONNECTION_COUNT);
     cluster.startNode(0);
   }
 
