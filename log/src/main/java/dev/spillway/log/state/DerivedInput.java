@@ -130,7 +130,7 @@ final class DerivedInput {
       }
       long startMillis =
           inputs.stream().mapToLong(input -> getFirst(input).startMillis()).min().orElseThrow();
-      if (output.getNextWindowStart() == 0) {
+      if (readMillis == 0 && output.getNextWindowStart() == 0) {
         // The first events of a table decide where its windows of event time begin.
         output.startAt(output.getWindowStart(startMillis));
       }

@@ -49,6 +49,47 @@ class DerivedInputTest {
   }
 
   @Test
+  void eventTimeThatBeginsAtZeroKeepsItsFirstWindow() {
+    ViewDefinition view =
+        derive(Window.tumble(2000), createScan(LEFT_ID, SECOND, Expression.Literal.TRUE));
+    var version = OutputState.Version.forView(view, new ClusterSettings(2, 2, 60_000, 1 << 20));
+    OutputState output = new OutputState(view.getOutputId(), view.name(), version, 0);
+    DerivedInput input = output.findDerivedInput().orElseThrow();
+    for (long startMillis = 0; startMillis < 5000; startMillis += 1000) {
+      var summary = new WindowSummary(startMillis, 1000, 1, 0, 0, false, 0, Optional.empty());
+      input.addWindows(LEFT_ID, summary, List.of());
+    }
+
+    input.readFinishedWindows(new RejectedEffects());
+
+    assertThat(output.getNextWindowStart()).isZero();
+    assertThat(output.getClockMillis(START_MILLIS)).isEqualTo(5000);
+  }
+
+  /** Windows without rows have no effects. */
+  private static final class RejectedEffects implements DerivedInput.Effects {
+    @Override
+    public void addSlice(ViewDefinition view, long endMillis, List<InputChunk> chunks) {
+      throw new AssertionError("unexpected slice");
+    }
+
+    @Override
+    public long skipInput(OutputState output, long timeMillis, long recordCount) {
+      throw new AssertionError("unexpected skip");
+    }
+
+    @Override
+    public void releaseChunks(List<Command.CommitResult> chunks) {
+      throw new AssertionError("unexpected release");
+    }
+
+    @Override
+    public long restartInnerViews(ViewDefinition view) {
+      throw new AssertionError("unexpected restart");
+    }
+  }
+
+  @Test
   void droppedViewReleasesItsQueuedRows() {
     sequencer.setViews(createJoin(SLIDING, Expression.Literal.TRUE));
     runSeconds(2, RIGHT_ID);
