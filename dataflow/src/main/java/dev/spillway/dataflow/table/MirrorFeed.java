@@ -42,6 +42,9 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorFeed.class);
   private static final long LIST_INTERVAL_MILLIS = 100;
 
+  /** Windows end with whole seconds, and their merges and commits need the CPU for this long. */
+  private static final long UPDATE_OFFSET_MILLIS = 300;
+
   /** An update is dropped if no follower has taken it in this time, or its chunks are not read. */
   private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
 
@@ -207,6 +210,7 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
       MirrorPosition position = positions.getOrDefault(projection.name(), MirrorPosition.EMPTY);
       PendingUpdate update =
           findDueTable(projection, position)
+              .filter(_ -> canStartUpdate(position))
               .map(table -> getOrStartUpdate(projection, table, position))
               .orElse(null);
       if (update != null && update.result != null) {
@@ -230,6 +234,13 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
         .getWindows()
         .findTableLog(projection.tableId())
         .filter(table -> MirrorStep.isDue(table, position));
+  }
+
+  /** Only a mirror that lacks the version of new input is updated while windows are finished. */
+  private boolean canStartUpdate(MirrorPosition position) {
+    long timeMillis = log.getState().getTimeMillis();
+    return timeMillis - Lookup.floorToVersion(timeMillis) >= UPDATE_OFFSET_MILLIS
+        || !position.hasVersion(Lookup.getRecordVersionMillis(timeMillis));
   }
 
   private PendingUpdate getOrStartUpdate(

@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import java.util.IdentityHashMap;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -42,6 +43,10 @@ final class OutputState {
 
   private final NavigableMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
   private long nextWindowStart;
+
+  /** A cache, because each entry asks for the joined tables of the views that are late. */
+  private final IdentityHashMap<ViewDefinition, int[]> joinedIdsByView = new IdentityHashMap<>();
+
   private LostHistory lostHistory = LostHistory.NONE;
 
   /** It exists from the first version with running state. */
@@ -432,11 +437,26 @@ final class OutputState {
 
   /** Returns whether a version joins a keyed table whose id is selected. */
   boolean joinsTable(IntPredicate isSelected) {
-    return versions.values().stream()
-        .flatMap(version -> version.view.stream())
-        .flatMap(view -> Stream.of(view.listRecordExpressions(), view.listGroupExpressions()))
+    if (joinedIdsByView.size() > versions.size()) {
+      joinedIdsByView.clear();
+    }
+    for (Version version : versions.values()) {
+      if (version.view.isPresent()) {
+        for (int tableId : joinedIdsByView.computeIfAbsent(version.view.get(), OutputState::listJoinedIds)) {
+          if (isSelected.test(tableId)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static int[] listJoinedIds(ViewDefinition view) {
+    return Stream.of(view.listRecordExpressions(), view.listGroupExpressions())
         .flatMap(roots -> Lookup.collect(roots).stream())
-        .anyMatch(lookup -> isSelected.test(lookup.tableId()));
+        .mapToInt(Lookup::tableId)
+        .toArray();
   }
 
   /** Returns the columns that its versions join before the aggregate. */

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Polls one node, and changes to the next if that is silent or has no updates. A version is first
- * needed about 950 ms after it exists, so the timeouts leave time for that change.
+ * needed about 700 ms after a node offers it, so the timeouts leave time for that change.
  */
 public final class RemoteFeed implements MirrorKeeper.Feed {
   private static final int RECEIVE_TIMEOUT_MILLIS = MirrorRequest.MAX_WAIT_MILLIS + 250;
 
   /** Each second brings a version, also of a table without changes. */
-  private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_300);
+  private static final long UPDATE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1_200);
 
   /**
    * A paused node accepts a connection, so the next one is dialed without waiting for a failure.

@@ -1,5 +1,9 @@
 package dev.spillway.testkit.generator;
 
+import java.util.stream.IntStream;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpRequest;
+import java.net.http.HttpClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.testkit.context.RunClock;
@@ -23,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableProducer implements AutoCloseable {
   private static final long TICK_MICROS = 10_000;
+  private static final int LOAD_STEP_ROW_COUNT = 125_000;
 
   /** After this time, each event joins all rows that were acknowledged before. */
   private static final Duration VERSION_DELAY = Duration.ofSeconds(2);
 
   private final TableChanges changes;
+  private final Target target;
   private final String topic;
   private final Duration stallTimeout;
   private final KafkaProducer<byte[], byte[]> producer;
@@ -42,6 +48,7 @@ public final class TableProducer implements AutoCloseable {
 
   public TableProducer(TableChanges changes, Target target, Duration stallTimeout) {
     this.changes = changes;
+    this.target = target;
     this.stallTimeout = stallTimeout;
     topic = changes.getTableName() + target.nameSuffix();
     producer =
@@ -53,8 +60,7 @@ public final class TableProducer implements AutoCloseable {
   public static void loadTables(List<TableProducer> tables)
       throws IOException, InterruptedException {
     for (TableProducer table : tables) {
-      table.sender = table.startSender(table::sendInitialRows);
-      table.awaitAcknowledgements(table.changes.getInitialCount());
+      table.loadInitialRows();
     }
     Thread.sleep(tables.isEmpty() ? Duration.ZERO : VERSION_DELAY);
   }
@@ -68,9 +74,32 @@ public final class TableProducer implements AutoCloseable {
         .start(task);
   }
 
-  private void sendInitialRows() {
-    for (int index = 0; index < changes.getInitialCount(); index++) {
-      sendChange(index);
+  /** Rows are acknowledged much faster than they are applied, and the run must find no backlog. */
+  private void loadInitialRows() throws IOException, InterruptedException {
+    for (int start = 0; start < changes.getInitialCount(); start += LOAD_STEP_ROW_COUNT) {
+      int end = Math.min(changes.getInitialCount(), start + LOAD_STEP_ROW_COUNT);
+      IntStream indexes = IntStream.range(start, end);
+      sender = startSender(() -> indexes.forEach(this::sendChange));
+      awaitAcknowledgements(end);
+      awaitAppliedChanges();
+    }
+  }
+
+  /** The read of a row waits for all acknowledged changes, and gets 503 after some seconds. */
+  private void awaitAppliedChanges() throws InterruptedException {
+    if (target.isPeer() || target.httpAddresses().isEmpty()) {
+      return;
+    }
+    String path = "/v1/tables/%s/rows?key.%s=1".formatted(topic, changes.getKeyColumn());
+    long deadlineNanos = System.nanoTime() + stallTimeout.toNanos();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request = target.createHttpRequest(0, path).timeout(stallTimeout).build();
+      while (client.send(request, BodyHandlers.discarding()).statusCode() == 503
+          && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(TICK_MICROS / 1000);
+      }
+    } catch (IOException _) {
+      // The run is checked all the same, and any backlog counts as its delay.
     }
   }
 

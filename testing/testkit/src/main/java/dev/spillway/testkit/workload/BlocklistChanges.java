@@ -20,6 +20,11 @@ public record BlocklistChanges(EventGenerator events) implements TableChanges {
   }
 
   @Override
+  public String getKeyColumn() {
+    return "viewer_id";
+  }
+
+  @Override
   public int getInitialCount() {
     return Math.ceilDiv(events.getSpec().events().productCount(), 10);
   }

@@ -49,6 +49,11 @@ public record ProductChanges(EventGenerator events) implements TableChanges {
   }
 
   @Override
+  public String getKeyColumn() {
+    return "product_id";
+  }
+
+  @Override
   public int getInitialCount() {
     return events.getSpec().events().productCount();
   }

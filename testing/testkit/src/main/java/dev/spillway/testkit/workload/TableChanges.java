@@ -13,6 +13,8 @@ public interface TableChanges {
 
   String getTableName();
 
+  String getKeyColumn();
+
   int getInitialCount();
 
   int getChangesPerSecond();
