@@ -144,7 +144,9 @@ final class LookupJoinBinder {
             && binder.bindValue(operand).equals(getColumn(marker, column.path()))
             && !binder.bindValue(other).containsMatch(marker::equals)) {
           var _ = binder.bindCondition("ON", condition);
-          Expression value = checkKey(other, binder.bindValue(other));
+          List<SqlNode> earlier = conditions.subList(0, conditions.indexOf(condition));
+          Expression value =
+              addGuard(checkKey(other, binder.bindValue(other)), earlier, binder, marker);
           if (!value.type().equals(column.type())) {
             // The equality stays, because the conversion can round.
             return Expressions.call(column.type(), ScalarFunction.TRY_CAST, value);
@@ -158,6 +160,20 @@ final class LookupJoinBinder {
         Objects.requireNonNull(join.getCondition()),
         "the join needs an equality for each column of the PRIMARY KEY of %s, and has none for %s"
             .formatted(table.name(), column.getName()));
+  }
+
+  /** As in any AND, a key is computed, and can fail, only if the terms before it are true. */
+  private static Expression addGuard(
+      Expression key, List<SqlNode> earlierConditions, ExpressionBinder binder, Expression marker) {
+    List<Expression> guards =
+        earlierConditions.stream()
+            .map(condition -> binder.bindCondition("ON", condition))
+            .filter(term -> !term.containsMatch(marker::equals))
+            .filter(term -> !term.containsMatch(Expression.Variable.ROW_NUMBER::equals))
+            .toList();
+    return guards.isEmpty() || key.arguments().isEmpty()
+        ? key
+        : Expressions.selectIf(Expressions.conjoin(guards), key);
   }
 
   private static Expression checkKey(SqlNode source, Expression value) {

@@ -109,6 +109,20 @@ class LookupJoinTest {
         .containsExactly("{'time_':'1970-01-21T20:00:00Z'}");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k, title FROM counts r LEFT JOIN products FOR SYSTEM_TIME AS OF r.window_time ON $on",
+        "SELECT k, title FROM $windows e LEFT JOIN products FOR SYSTEM_TIME AS OF e.arrival ON $on $group, k, title",
+      })
+  void earlierConditionGuardsTheKey(String query) {
+    Catalog catalog = deploy(query.replace("$on", "k <> 0 AND id = 10 / k"));
+    LocalTable products = new LocalTable(PRODUCTS).write("{'id':5,'title':'a'}");
+
+    assertThat(runView(catalog, Map.of("products", products), "{'k':0}", "{'k':2}"))
+        .containsExactlyInAnyOrder("{'k':0,'title':null}", "{'k':2,'title':'a'}");
+  }
+
   /** A full vector of such rows would take 1.5 GiB. */
   @Test
   void eachElementOfARecordMayJoinALongRow() {

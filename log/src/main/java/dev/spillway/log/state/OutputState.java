@@ -1,6 +1,5 @@
 package dev.spillway.log.state;
 
-import java.util.IdentityHashMap;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -17,6 +16,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -442,7 +442,8 @@ final class OutputState {
     }
     for (Version version : versions.values()) {
       if (version.view.isPresent()) {
-        for (int tableId : joinedIdsByView.computeIfAbsent(version.view.get(), OutputState::listJoinedIds)) {
+        for (int tableId :
+            joinedIdsByView.computeIfAbsent(version.view.get(), OutputState::listJoinedIds)) {
           if (isSelected.test(tableId)) {
             return true;
           }

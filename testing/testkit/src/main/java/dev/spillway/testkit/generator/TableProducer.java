@@ -1,9 +1,5 @@
 package dev.spillway.testkit.generator;
 
-import java.util.stream.IntStream;
-import java.net.http.HttpResponse.BodyHandlers;
-import java.net.http.HttpRequest;
-import java.net.http.HttpClient;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.spillway.testkit.context.RunClock;
@@ -12,10 +8,14 @@ import dev.spillway.testkit.oracle.JoinedTables;
 import dev.spillway.testkit.workload.ProducerSettings;
 import dev.spillway.testkit.workload.TableChanges;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
