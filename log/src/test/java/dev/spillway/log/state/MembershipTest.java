@@ -10,6 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class MembershipTest {
   private static final int PARTITION_COUNT = 56;
+  private static final Address ADDRESS = new Address("node", 1);
+  private static final NodeAddresses ADDRESSES = new NodeAddresses(ADDRESS, ADDRESS, ADDRESS);
 
   @Test
   void warmNodesLeadTheirHomePartitions() {
@@ -69,6 +71,19 @@ class MembershipTest {
     }
   }
 
+  @Test
+  void restartedNodeGetsNoWorkWhileTwoThirdsOfTheNodesHaveSome() {
+    NodeTable nodes = new NodeTable();
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      nodes.register(new Command.Register(nodeId, 0, 0, ADDRESSES), 0, SequencerEntry.VERSION);
+      nodes.setRampStep(new Command.SetRampStep(nodeId + 1, 3));
+    }
+
+    nodes.register(new Command.Register(2, 1, 3, ADDRESSES), 0, SequencerEntry.VERSION);
+
+    assertThat(nodes.getMembership().getMembers()).extracting(Member::rampStep).containsExactly(3, 3, 0);
+  }
+
   private static List<Integer> listLeaderIds(Membership membership, int partitionCount) {
     return IntStream.range(0, partitionCount)
         .mapToObj(partition -> membership.getPartitionLeader(partition).nodeId())
@@ -76,12 +91,10 @@ class MembershipTest {
   }
 
   private static Membership createMembership(int... steps) {
-    Address address = new Address("node", 1);
-    NodeAddresses addresses = new NodeAddresses(address, address, address);
     return new Membership(
         1,
         IntStream.range(0, steps.length)
-            .mapToObj(id -> new Member(id, id + 1, 0, addresses, true, false, 0, steps[id]))
+            .mapToObj(id -> new Member(id, id + 1, 0, ADDRESSES, true, false, 0, steps[id]))
             .toList());
   }
 }
