@@ -56,6 +56,7 @@ final class HealthMonitor {
     final NodeHealth health;
     long nextStepSecond;
     long millisSinceWarm = EXCHANGE_MILLIS;
+    int requestedStep = Member.WARM_STEP;
     boolean wasSilent;
 
     Tracker(NodeHealth health) {
@@ -122,12 +123,13 @@ final class HealthMonitor {
         addChange(changes, member, 0);
       } else {
         candidates.add(member);
+        int requestedStep =
+            replica.isRecovering() ? Member.WARM_STEP : chooseRampStep(member, isStepDue, isOverloaded);
+        getTracker(member).requestedStep = requestedStep;
         requests.add(
             new StepBudget.Request(
                 member.rampStep(),
-                replica.isRecovering()
-                    ? Member.WARM_STEP
-                    : chooseRampStep(member, isStepDue, isOverloaded),
+                requestedStep,
                 getMinExchangeStep(member, isStepDue),
                 getTracker(member).health.getPeakStallPercent()));
       }
@@ -155,7 +157,7 @@ final class HealthMonitor {
       return own != null;
     }
     int step =
-        membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : own.rampStep();
+        membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : Math.min(own.rampStep(), getTracker(own).requestedStep);
     // The leader's own duties can cost it the first step, and would cost its successor the same.
     return step < Member.ALL_PARTITIONS_STEP;
   }

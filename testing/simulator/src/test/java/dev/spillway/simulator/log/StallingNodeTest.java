@@ -112,6 +112,16 @@ class StallingNodeTest {
   }
 
   @Test
+  void starvedLeaderHandsOverEvenIfTheOthersCannotTakeItsWork() {
+    ProposingCluster run = new ProposingCluster(NODE_COUNT, 0, true);
+    run.cluster.kill((run.victimId + 2) % NODE_COUNT);
+    stallRepeatedly(run, run.victimId, 0.4);
+
+    assertThat(run.countLeaderChanges(3_000)).isEqualTo(1);
+    assertThat(run.hasVictimAllWork()).isTrue();
+  }
+
+  @Test
   void nodeThatLacksMoreCpuTimeIsSparedInsteadOfOneThatLacksLess() {
     ProposingCluster run = new ProposingCluster(NODE_COUNT, 0, false);
     stallRepeatedly(run, run.victimId, 0.3);
