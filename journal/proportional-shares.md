@@ -18,7 +18,7 @@ With the leader's health samples logged, one run showed four faults.
 
 ## Result
 
-`fraud` with `--steal 5,42,0,36,35,0,19,14` and a hold of 30 s, one run each on the same machines. They also had up to 15% of real steal time.
+`fraud` with `--steal 5,42,0,36,35,0,19,14` and a hold of 30 s, one run each on the same machines. One node also had up to 13% of real steal time.
 
 | Build | p50 | p99 | Acknowledgement p99 | Worst window | Events sent again |
 |---|---|---|---|---|---|
@@ -29,6 +29,16 @@ With the leader's health samples logged, one run showed four faults.
 The first run collapsed: after requests had timed out, the generators' sender threads spun, and their producers blocked for seconds while the nodes were half idle. We did not find out on what.
 In the third, the steps stayed at 5, 1, 5, 2, 2, 5, 5, 5 through the burst.
 
+Two later runs held the burst for 60 s, with all the changes below, and met more real steal time. **Both miss the limit of 500.**
+
+| Build | Real steal time of the two worst nodes, besides `--steal` | p50 | p99 | Acknowledgement p99 | Worst window | Step changes in the burst |
+|---|---|---|---|---|---|---|
+| `b535f6ca`, before the last row below | 13 and 8%, and 7% on a node that lost 35% | 438 | 966 | 406 | 682 | 108 |
+| `d9f6771b` | 18% on the leader, and 18% on a node that lost 14% | 697 | 1,982 | 931 | 1,376 | 14 |
+
+In the second, the nodes lost a quarter of their CPU time in all, seven of them were near saturation, and the only idle one had no vote, and so could not lead. No collapse followed in either.
+At 10 million `counts` events/s, 8.8 million are accepted instead of 8.4, and all nodes are 10 to 19% idle: that limit is now capacity, and no longer balance.
+
 | Change | Its own gain |
 |---|---|
 | Retransmissions that the receiver reports as duplicates are no loss | Not isolated. The leader did not change in that burst |
@@ -37,7 +47,9 @@ In the third, the steps stayed at 5, 1, 5, 2, 2, 5, 5, 5 through the burst.
 | Nodes at step 4 also take the partitions of others | Not isolated |
 | The retry of a stored batch is sequenced without its bytes | Not measured. Retries were 12% of the input in the collapse, and each one discarded its chunk's speculation |
 | Moved partitions keep their node when another step changes | In a replay of the 146 changes of a run with 64 nodes, 695 moves instead of 945 |
-| A small excess of the timers must last longer; no node loses work for 2 s after a failure; a warm JVM gets a step per second | See below |
+| A small excess of the timers must last longer; no node loses work for 2 s after a failure; a warm JVM gets a step per second | Not isolated; see below |
+| A leader that asks for step 3 hands over, even if the budget keeps it higher | Not run on separate machines |
+| A node that has been slow for a second gives another slow node at most one step in 5 s | 14 changes instead of 108 above. In `StallingNodeTest`, 0 to 6 instead of 0 to 22 on six seeds |
 
 ## Capacity is scarcer than we thought
 
@@ -52,6 +64,7 @@ A node with 15% steal time fell to step 1 for a peak of one second after a failo
 | Partitions in exact proportion to the steps, by largest deficit | 4,103 moves in that replay |
 | Replicas on a ring with one position per step | Never run. It would not have passed saturated nodes at step 5 |
 | Late input may take the key groups of any number of nodes | `SaturatedNodeTest` accepted 94.8% instead of over 95%, and all nodes ended at step 3 or 4 |
+| The vote of a node below step 4 moves to a warm one | `bin/simulate burst --shapes RAMP --machines BUSY --seeds 8`: mean window 83 against 79. It might still help where only a node without a vote could lead; that was not run |
 | Equal costs for all steps | A spared node got step 1 whenever another had a peak, and with it could delay every window |
 
 ## Wrong guesses

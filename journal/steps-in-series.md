@@ -95,6 +95,7 @@ A quorum gains less than we expected, because every replica is also an owner. A 
 | The entry counts at once, and nodes hide its effect until the chunk is durable | A chunk that never becomes durable needs its offsets taken back. A stalled sender blocks the window, where today its standby takes over |
 | The leader withholds the commit until the chunk is durable | A new leader cannot know whether its predecessor has published the entry. It must find the chunk or prove that it never was durable, and the log waits meanwhile. A replica with an empty disk proves nothing |
 | A second entry confirms the first | It follows the replication, as the only entry does today |
+| Replicas confirm to the leader instead of the sender | It saves one message of six, and the leader would have to follow the sender's hedges |
 | The entry carries the result | The leader would send 12 MB for each window of the burst |
 
 A small top-k in one stage would gain nothing, because its rows already arrive 5 to 40 ms before those of the largest view.

@@ -160,7 +160,7 @@ Steal time changes from run to run on the same machines, so no pair had equal co
 | 3 | `fd0a4ad1` | 42, 36, 35, 19 | 484 | 1,972 | 1,958 | 840 | 1,376 | 1,496, 388, 89 |
 
 **The median fell in all three adjacent pairs, and the p99 is not shown to have fallen.** At normal load the p50 was 94 to 134, against 147 to 159.
-With four or five starved nodes, acknowledgements were later than in any run of the earlier build, whose worst p99 was 578. That may be a regression, for which there are three suspects, none tested:
+With four or five starved nodes, acknowledgements were later than in any run of the earlier build, whose worst p99 was 578. That may be a regression, for which there were three suspects, [tested later](proportional-shares.md):
 
 1. Only two of eight nodes can be without work. In the third cluster's first run, nodes 0, 2 and 7 exchanged those two positions seven times during the load, and each exchange gave a starved node all its work at once.
 2. Late input now costs a node one step per second, and cost all its work before. In that run, node 5 had late acknowledgements and kept its full share.
@@ -178,7 +178,7 @@ All of these windows of the new build waited for [last tasks](last-tasks.md), an
 One further run failed at its start, because an option was given twice.
 
 Appending the closing entry on the exact millisecond (`9370ef43`) was reverted. With it, two cases of `SlowNodeTest` exceeded their limits: a commit gap of 52 ms against 50, and 9 changes of the leader against 6.
-A shift of less than a millisecond should not do that, so those limits probably hold only for some random schedules, and lossy links deserve a run over many seeds.
+A shift of less than a millisecond should not do that, so those limits probably hold only for some random schedules, as [a run over many seeds](bugs/lossy-link-seeds.md) confirmed.
 `RepeatedWorkTest` also failed with that commit, and without a stall: a node's random restart took 13.6 s, so the last event fell into a minute that ended after the run's limit of 40 s.
 
 ## Fourth question for separate machines

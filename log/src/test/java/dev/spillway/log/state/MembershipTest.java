@@ -81,7 +81,9 @@ class MembershipTest {
 
     nodes.register(new Command.Register(2, 1, 3, ADDRESSES), 0, SequencerEntry.VERSION);
 
-    assertThat(nodes.getMembership().getMembers()).extracting(Member::rampStep).containsExactly(3, 3, 0);
+    assertThat(nodes.getMembership().getMembers())
+        .extracting(Member::rampStep)
+        .containsExactly(3, 3, 0);
   }
 
   private static List<Integer> listLeaderIds(Membership membership, int partitionCount) {

@@ -124,7 +124,9 @@ final class HealthMonitor {
       } else {
         candidates.add(member);
         int requestedStep =
-            replica.isRecovering() ? Member.WARM_STEP : chooseRampStep(member, isStepDue, isOverloaded);
+            replica.isRecovering()
+                ? Member.WARM_STEP
+                : chooseRampStep(member, isStepDue, isOverloaded);
         getTracker(member).requestedStep = requestedStep;
         requests.add(
             new StepBudget.Request(
@@ -157,7 +159,9 @@ final class HealthMonitor {
       return own != null;
     }
     int step =
-        membership.hasDedicatedLeader() ? getTracker(own).health.getMaxStep() : Math.min(own.rampStep(), getTracker(own).requestedStep);
+        membership.hasDedicatedLeader()
+            ? getTracker(own).health.getMaxStep()
+            : Math.min(own.rampStep(), getTracker(own).requestedStep);
     // The leader's own duties can cost it the first step, and would cost its successor the same.
     return step < Member.ALL_PARTITIONS_STEP;
   }
