@@ -18,6 +18,7 @@
     <module>testing/testkit</module>
     <module>testing/simulator</module>
     <module>examples/curio</module>
+    <module>examples/nexmark</module>
     <module>examples/kafka-connect</module>
     <module>cli</module>
     <module>testing/system-test</module>

@@ -34,6 +34,12 @@
     </dependency>
     <dependency>
       <groupId>dev.spillway</groupId>
+      <artifactId>nexmark-udf</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.spillway</groupId>
       <artifactId>spillway-connect</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>
@@ -86,7 +92,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>curio-udf,spillway-connect</includeArtifactIds>
+              <includeArtifactIds>curio-udf,nexmark-udf,spillway-connect</includeArtifactIds>
               <stripVersion>true</stripVersion>
               <outputDirectory>${project.build.directory}/lib/examples</outputDirectory>
             </configuration>

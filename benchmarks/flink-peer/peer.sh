@@ -10,7 +10,7 @@ set -euo pipefail
 : "${FLINK_CORES:=2-3}"            # shared by the JobManager and all TaskManagers
 : "${PEER_JAVA:=java}"             # Flink 2.2 supports Java 17 and 21
 : "${WORKLOAD:=counts}"            # counts, fraud, or with JOB=sql bestsellers, seller_totals or category_stats
-: "${JOB:=datastream}"             # sql or datastream
+: "${JOB:=datastream}"             # sql, datastream, or nexmark with a WORKLOAD such as q0,q5
 : "${GUARANTEE:=exactly-once}"     # exactly-once or at-least-once
 : "${CHECKPOINT_MS:=100}"
 : "${PARALLELISM:=$(taskset -c "$FLINK_CORES" nproc)}"
@@ -84,7 +84,7 @@ EOF
         --cluster-id ZmxpbmstcGVlci1jbHVzdA --config "$RUN_DIRECTORY/kafka.properties" >"$RUN_DIRECTORY/log/format.log" 2>&1
     start_jvm kafka "$KAFKA_CORES" -Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:+UseG1GC -XX:MaxGCPauseMillis=20 "${common_options[@]}" \
         -cp "$kafka_classpath" kafka.Kafka "$RUN_DIRECTORY/kafka.properties"
-    "$PEER_JAVA" "${common_options[@]}" -cp "$kafka_classpath" peer.TopicCreator "$bootstrap" "$PARTITIONS" "$PARALLELISM" \
+    "$PEER_JAVA" "${common_options[@]}" -cp "$kafka_classpath" peer.TopicCreator "$bootstrap" "$PARTITIONS" "$PARALLELISM" "$JOB" "$WORKLOAD" \
         >"$RUN_DIRECTORY/log/topics.log" 2>&1
 }
 

@@ -34,11 +34,12 @@ def create_parser(description, default_workload):
         allow_abbrev=False,
     )
     add = parser.add_argument
-    add("--workload", choices=SQL_FILES, default=default_workload, help="default: %(default)s")
+    if default_workload:
+        add("--workload", choices=SQL_FILES, default=default_workload, help="default: %(default)s")
+        add("--sql", action="append", default=[], metavar="FILE", help="further statements, for Spillway only")
     add("--nodes", type=int, default=8, metavar="N", help="default: %(default)s")
     add("--max-workers", metavar="N", help="0 turns reshaping off")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a Spillway setting")
-    add("--sql", action="append", default=[], metavar="FILE", help="further statements, for Spillway only")
     for role in ("node", "worker", "load"):
         default = "default: a share of the CPUs that this process may use"
         add(f"--{role}-cpus", type=parse_cpu_list, metavar="LIST", help=default)

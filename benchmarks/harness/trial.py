@@ -75,14 +75,13 @@ def parse_start_line(line):
     return match and (float(match[2]), int(match[1]))
 
 
-def run_trial(system, load_cpus, load_arguments, timeline=None, show_progress=False):
-    """Runs the load. `timeline` maps its start to pairs of a Unix time and a function to call then."""
+def run_load(system, load_cpus, load_arguments, timeline=None, show_progress=False):
+    """Runs the load, which writes report.json and report.txt to the system's directory, and returns the samples."""
     report_file = system.directory / "report.json"
     text_file = system.directory / "report.txt"
     report_file.unlink(missing_ok=True)
-    command = ["taskset", "-c", format_cpu_list(load_cpus), SPILLWAY, "load"]
-    command += ["--workload", system.workload, "--udf-jar", UDF_JAR, "--report", report_file]
-    command += [*system.get_load_arguments(), *load_arguments]
+    command = ["taskset", "-c", format_cpu_list(load_cpus), SPILLWAY, "load", *load_arguments]
+    command += ["--report", report_file, *system.get_load_arguments()]
     with text_file.open("w") as text:
         load = subprocess.Popen(
             map(str, command),
@@ -98,12 +97,19 @@ def run_trial(system, load_cpus, load_arguments, timeline=None, show_progress=Fa
         load.wait()
     if not report_file.exists():
         raise SystemExit(f"spillway load exited with code {load.returncode} and no report")
-    report = json.loads(report_file.read_text())
+    return samples
+
+
+def run_trial(system, load_cpus, load_arguments, timeline=None, show_progress=False):
+    """Runs the load. `timeline` maps its start to pairs of a Unix time and a function to call then."""
+    arguments = ["--workload", system.workload, "--udf-jar", UDF_JAR, *load_arguments]
+    samples = run_load(system, load_cpus, arguments, timeline, show_progress)
+    report = json.loads((system.directory / "report.json").read_text())
     cpu_cost = _compute_cpu_cost(report, samples, parse_schema_options(load_arguments).tables)
     load_cpu_cost = cpu_cost.pop("load", 0)
     peak_bytes = max((sample.resident_bytes for sample in samples), default=0)
     burst_cores = _compute_burst_cores(report["spec"]["rates"], samples)
-    trial = Trial(text_file.read_text(), report, cpu_cost, load_cpu_cost, burst_cores, peak_bytes)
+    trial = Trial((system.directory / "report.txt").read_text(), report, cpu_cost, load_cpu_cost, burst_cores, peak_bytes)
     trial.write_report(system.directory)
     return trial
 
@@ -163,7 +169,7 @@ def _compute_cpu_cost(report, samples, table_count):
         return {}
     start = int(report["spec"]["rates"]["warm_up_seconds"])
     end = max(window["end_seconds"] + window["delay_millis"] / 1000 for window in report["windows"])
-    first, last = (_find_sample(samples, second).cpu_seconds for second in (start, end))
+    first, last = (find_sample(samples, second).cpu_seconds for second in (start, end))
     # The report counts the events of one table.
     event_count = table_count * sum(
         second["event_count"] - second["unsent_count"] for second in report["seconds"] if second["second"] >= start
@@ -176,7 +182,7 @@ def _compute_cpu_cost(report, samples, table_count):
 def _compute_burst_cores(rates, samples):
     period = rates["ramp_seconds"] + rates["hold_seconds"] + rates["tail_seconds"]
     end = rates["warm_up_seconds"] + rates["lead_seconds"] + rates["burst_count"] * period - rates["tail_seconds"]
-    first, last = (_find_sample(samples, second) for second in (end - rates["hold_seconds"], end))
+    first, last = (find_sample(samples, second) for second in (end - rates["hold_seconds"], end))
     if rates["burst_count"] == 0 or first is last:
         return {}
     duration = last.second - first.second
@@ -185,5 +191,5 @@ def _compute_burst_cores(rates, samples):
     return {"system": sum(cores.values()), "load": load_cores}
 
 
-def _find_sample(samples, second):
+def find_sample(samples, second):
     return min(samples, key=lambda sample: abs(sample.second - second))

@@ -52,14 +52,23 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>${project.basedir}/../../../examples/nexmark</directory>
+        <includes>
+          <include>nexmark.sql</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
         <configuration>
-          <!-- Both systems run the same fraud model. -->
+          <!-- Both systems run the same UDFs. -->
           <compileSourceRoots>
             <compileSourceRoot>${project.basedir}/src/main/java</compileSourceRoot>
             <compileSourceRoot>${project.basedir}/../../../examples/curio/src/main/java</compileSourceRoot>
+            <compileSourceRoot>${project.basedir}/../../../examples/nexmark/src/main/java</compileSourceRoot>
           </compileSourceRoots>
         </configuration>
       </plugin>

@@ -6,8 +6,9 @@ import org.apache.flink.connector.base.DeliveryGuarantee;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
 /**
- * Submits a job. Arguments: configuration directory, sql|datastream, bootstrap servers, exactly-once|at-least-once,
+ * Submits a job. Arguments: configuration directory, sql|datastream|nexmark, bootstrap servers, exactly-once|at-least-once,
  * counts|fraud|bestsellers|seller_totals|category_stats. The last three exist only as SQL.
+ * The last argument of job nexmark is a list of views, such as q0,q5.
  */
 public final class JobSubmitter {
     private JobSubmitter() {}
@@ -21,7 +22,8 @@ public final class JobSubmitter {
         switch (arguments[1]) {
             case "sql" -> SqlJob.defineJob(environment, settings);
             case "datastream" -> DataStreamJob.defineJob(environment, settings);
-            default -> throw new IllegalArgumentException("job must be sql or datastream, got " + arguments[1]);
+            case "nexmark" -> NexmarkJob.defineJob(environment, settings);
+            default -> throw new IllegalArgumentException("job must be sql, datastream or nexmark, got " + arguments[1]);
         }
         environment.executeAsync(arguments[1]);
         System.exit(0);

@@ -19,13 +19,17 @@ public final class SqlJob {
 
     private SqlJob() {}
 
-    static void defineJob(StreamExecutionEnvironment environment, JobSettings settings) {
+    static StreamTableEnvironment createTableEnvironment(StreamExecutionEnvironment environment) {
         StreamTableEnvironment tables = StreamTableEnvironment.create(environment);
         tables.getConfig()
                 .set("table.local-time-zone", "UTC")
                 .set("table.optimizer.agg-phase-strategy", "TWO_PHASE")
                 .set("table.optimizer.reuse-optimize-block-with-digest-enabled", "true");
+        return tables;
+    }
 
+    static void defineJob(StreamExecutionEnvironment environment, JobSettings settings) {
+        StreamTableEnvironment tables = createTableEnvironment(environment);
         String furtherColumns = switch (settings.workload()) {
             case "fraud" -> "viewer_id BIGINT, ip STRING, user_agent STRING, dwell_ms INT,";
             case "seller_totals" -> "viewer_id BIGINT,";
@@ -159,17 +163,15 @@ public final class SqlJob {
     }
 
     private static void createSink(StreamTableEnvironment tables, JobSettings settings, String topic, String columns) {
-        // The fixed partitioner maps each subtask to one partition, which preserves the window order per key.
+        String options = settings.getSinkOptions(topic).entrySet().stream()
+                .map(entry -> "'%s' = '%s'".formatted(entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining(", "));
         tables.executeSql("""
-                CREATE TABLE %1$s (window_start TIMESTAMP_LTZ(3), window_end TIMESTAMP_LTZ(3), %2$s)
-                WITH ('connector' = 'kafka', 'topic' = '%1$s', 'format' = 'json', 'sink.partitioner' = 'fixed',
-                  'json.timestamp-format.standard' = 'ISO-8601',
-                  'sink.delivery-guarantee' = '%3$s', 'sink.transactional-id-prefix' = '%1$s',
-                  'sink.transaction-naming-strategy' = 'POOLING', %4$s)
-                """.formatted(topic, columns, settings.guarantee(), formatProperties(settings.getProducerProperties())));
+                CREATE TABLE %s (window_start TIMESTAMP_LTZ(3), window_end TIMESTAMP_LTZ(3), %s)
+                WITH ('connector' = 'kafka', %s)""".formatted(topic, columns, options));
     }
 
-    private static String formatProperties(Properties properties) {
+    static String formatProperties(Properties properties) {
         return properties.entrySet().stream()
                 .map(entry -> "'properties.%s' = '%s'".formatted(entry.getKey(), entry.getValue()))
                 .collect(Collectors.joining(", "));

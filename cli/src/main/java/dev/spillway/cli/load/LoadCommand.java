@@ -31,7 +31,7 @@ import picocli.CommandLine.Spec;
     abbreviateSynopsis = true,
     header = "Run a workload, check every result row and report the delay.",
     description = "The exit code is 0 only if every row is right. See docs/benchmarking.md.%n",
-    subcommands = PlotCommand.class)
+    subcommands = {NexmarkCommand.class, PlotCommand.class})
 public final class LoadCommand implements Callable<Integer> {
   /** Each core of each machine connects to the oracle. */
   private static final int LISTEN_BACKLOG = 4096;
@@ -105,9 +105,17 @@ public final class LoadCommand implements Callable<Integer> {
     try {
       return runLoad();
     } catch (IllegalArgumentException | KafkaException e) {
-      Throwable cause = e instanceof KafkaException && e.getCause() != null ? e.getCause() : e;
-      throw new CommandLine.ParameterException(command.commandLine(), cause.getMessage(), e);
+      throw toParameterException(command, e);
     }
+  }
+
+  static CommandLine.ParameterException toParameterException(
+      CommandSpec command, RuntimeException failure) {
+    Throwable cause =
+        failure instanceof KafkaException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return new CommandLine.ParameterException(command.commandLine(), cause.getMessage(), failure);
   }
 
   private int runLoad() throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import dev.spillway.testkit.context.RunClock;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.workload.LoadSpec;
+import dev.spillway.testkit.workload.RateProfile;
 import dev.spillway.testkit.workload.Schedule;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
@@ -35,13 +36,10 @@ final class LoadConsole {
     List<LoadRun> runs = LoadRun.startAll(spec, tables, options);
     try {
       LoadRun run = runs.getFirst();
+      String name = spec.workload().name().toLowerCase(Locale.ROOT);
+      printStart(progress, name, spec.rates(), spec.seed(), run.getClock());
       progress.printf(
-          Locale.ROOT,
-          "started: %s for %.0f s, seed %d, at Unix time %.6f%n%6s %11s %-30s %7s %17s%n",
-          spec.workload().name().toLowerCase(Locale.ROOT),
-          spec.rates().computeDurationSeconds(),
-          spec.seed(),
-          run.getClock().startEpochMicros() / 1e6,
+          "%6s %11s %-30s %7s %17s%n",
           "second",
           "events/s",
           "",
@@ -67,6 +65,18 @@ final class LoadConsole {
     } finally {
       LoadRun.closeAll(runs);
     }
+  }
+
+  static void printStart(
+      PrintWriter progress, String workload, RateProfile rates, long seed, RunClock clock) {
+    progress.printf(
+        Locale.ROOT,
+        "started: %s for %.0f s, seed %d, at Unix time %.6f%n",
+        workload,
+        rates.computeDurationSeconds(),
+        seed,
+        clock.startEpochMicros() / 1e6);
+    progress.flush();
   }
 
   private static double getP99Millis(LoadReport report) {

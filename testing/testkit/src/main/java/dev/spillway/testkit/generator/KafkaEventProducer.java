@@ -22,7 +22,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends events with an unmodified, idempotent {@link KafkaProducer}. */
-final class KafkaEventProducer implements EventProducer {
+public final class KafkaEventProducer implements EventProducer {
   /**
    * The record timestamp. The client reports it back if the acknowledgement has no arrival time, so
    * it must be a value that no server reports.
@@ -55,7 +55,8 @@ final class KafkaEventProducer implements EventProducer {
         settings.partitioning() == Partitioning.FIXED ? producerIndex % partitionCount : null;
   }
 
-  static KafkaProducer<byte[], byte[]> createProducer(Target target, ProducerSettings settings) {
+  /** Returns an idempotent producer that retries without a limit. */
+  public static KafkaProducer<byte[], byte[]> createProducer(Target target, ProducerSettings settings) {
     Map<String, Object> config = new HashMap<>();
     config.put("enable.idempotence", true);
     config.put("compression.type", settings.compression().name().toLowerCase(Locale.ROOT));
