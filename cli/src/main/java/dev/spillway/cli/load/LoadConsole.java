@@ -39,12 +39,7 @@ final class LoadConsole {
       String name = spec.workload().name().toLowerCase(Locale.ROOT);
       printStart(progress, name, spec.rates(), spec.seed(), run.getClock());
       progress.printf(
-          "%6s %11s %-30s %7s %17s%n",
-          "second",
-          "events/s",
-          "",
-          "workers",
-          "window end to row");
+          "%6s %11s %-30s %7s %17s%n", "second", "events/s", "", "workers", "window end to row");
       progress.flush();
       Schedule schedule = new Schedule(spec.rates());
       for (long second = 1; second <= spec.rates().computeDurationSeconds(); second++) {

@@ -56,7 +56,8 @@ public final class KafkaEventProducer implements EventProducer {
   }
 
   /** Returns an idempotent producer that retries without a limit. */
-  public static KafkaProducer<byte[], byte[]> createProducer(Target target, ProducerSettings settings) {
+  public static KafkaProducer<byte[], byte[]> createProducer(
+      Target target, ProducerSettings settings) {
     Map<String, Object> config = new HashMap<>();
     config.put("enable.idempotence", true);
     config.put("compression.type", settings.compression().name().toLowerCase(Locale.ROOT));

@@ -49,7 +49,8 @@ final class AuctionProducers implements AutoCloseable {
     startThread(
         () -> {
           for (int id = 0; id < AuctionGenerator.LABEL_COUNT; id++) {
-            String json = "{\"id\":" + id + ",\"label\":\"" + AuctionGenerator.formatLabel(id) + "\"}";
+            String json =
+                "{\"id\":" + id + ",\"label\":\"" + AuctionGenerator.formatLabel(id) + "\"}";
             var _ =
                 producers
                     .getFirst()

@@ -50,10 +50,7 @@ final class NexmarkOracle {
    * @param arrivalMillis the arrival time of the event with an index
    * @param lastWindowEnd windows that end later are omitted
    */
-  NexmarkOracle(
-      AuctionGenerator generator,
-      IntToLongFunction arrivalMillis,
-      long lastWindowEnd) {
+  NexmarkOracle(AuctionGenerator generator, IntToLongFunction arrivalMillis, long lastWindowEnd) {
     this.generator = generator;
     this.arrivalMillis = arrivalMillis;
     this.lastWindowEnd = lastWindowEnd;
@@ -170,7 +167,8 @@ final class NexmarkOracle {
   }
 
   private Stream<List<?>> findNewSellers(long start, long end) {
-    Set<Long> sellers = selectWindow(Auction.class, start, end).map(Auction::seller).collect(toSet());
+    Set<Long> sellers =
+        selectWindow(Auction.class, start, end).map(Auction::seller).collect(toSet());
     return selectWindow(Person.class, start, end)
         .filter(person -> sellers.contains(person.id()))
         .map(person -> List.of(person.id(), person.name()));

@@ -105,7 +105,8 @@ public final class NexmarkRun {
     waitUntilZero(
         () ->
             expectedCounts.entrySet().stream()
-                .mapToLong(entry -> entry.getValue() - getLog(entry.getKey()).countRows(lastWindowEnd))
+                .mapToLong(
+                    entry -> entry.getValue() - getLog(entry.getKey()).countRows(lastWindowEnd))
                 .filter(missingCount -> missingCount > 0)
                 .sum());
     Thread.sleep(SURPLUS_WAIT_MILLIS);
