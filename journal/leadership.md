@@ -47,7 +47,7 @@ Of equally connected successors, a leader now prefers the one whose timers are o
 On the reference cluster, a stalled leader's window took 504 ms and a killed one's 957. Their recomputed shards had 257 and 552 to 649 of that, for two reasons.
 
 - The shards began after the election, together with the input that it had held back. During the election the workers were idle. Now each node starts its shards of the leader's open units once the feed is 52 ms overdue (`LeaderMonitor`), and cancels them if that leader continues.
-- The failure made a slow node warm, and changed the substitute of every other slow node. The key groups that moved needed the failed node's *delivered* slices again, which is up to four times the work. Substitutes now stay, and under high load a node becomes warm only at the usual offset in a second.
+- The failure made a slow node warm, and changed the substitute of every other slow node. The key groups that moved needed the failed node's *delivered* slices again, which is up to four times the work. Substitutes now stay, and under high load a node becomes warm only at the usual offset in a second, and not for 2 s after a failure.
 
 | | Before | After |
 |---|---|---|
@@ -59,6 +59,9 @@ That stall then had the timeout of 150 ms, 90 for the election and the first com
 Those 90 were cold code: a node's first election loaded 250 classes and lambdas. Each voter now runs a leader's decisions once, 5 to 10 s after its start, and discards them.
 With three nodes on a busy machine, in turn, the time from the timeout to the first commit was 107 / 50 / 88 ms instead of 346 / 149 / 130, and the window 352 / 254 / 262 instead of 759 / 322 / 314.
 MicroRaft's own lambdas and the first fetch of a subscriber are still cold.
+
+**The limit of 500 ms does not hold in every run.** Two runs of later builds, whose bursts began with a step and had all their workers killed twice before, took 1,078 / 534 ms for the stall and 757 / 1,050 for the kill.
+In the second, a starved node had no work, so six nodes drained the backlog, at 75 to 86% of their CPU time for three seconds.
 
 ## A leader that loses packets
 

@@ -105,9 +105,10 @@ final class HealthMonitor {
     Membership membership = state.getMembership();
     measure(membership, elapsedMillis);
     boolean isStepDue = advanceSecond(state, clusterTimeMillis);
+    boolean isCatchingUp = trackFailures(membership, elapsedMillis);
     // Moving work from a slow node would lower a capacity that is already exhausted.
     boolean isOverloaded =
-        trackFailures(membership, elapsedMillis)
+        isCatchingUp
             || state.getNodes().getReports().stream()
                 .anyMatch(report -> report.findOverloadReason().isPresent());
 
@@ -142,7 +143,10 @@ final class HealthMonitor {
     // Key groups that moved right after a failure would need the failed node's delivered slices
     // again.
     boolean mayBecomeWarm =
-        isStepDue || !isLoadHigh || replica.isRecovering() || membership.getWarmMembers().isEmpty();
+        (isStepDue && !isCatchingUp)
+            || !isLoadHigh
+            || replica.isRecovering()
+            || membership.getWarmMembers().isEmpty();
     for (int index = 0; index < steps.length; index++) {
       Member member = candidates.get(index);
       int maxStep =
