@@ -329,6 +329,7 @@ public final class SequencerState {
   }
 
   private void updateWatermarks(long previousMillis, Membership previous) {
+    windows.startJoinedWatermarks(timeMillis);
     for (TableDefinition table : catalog.tables()) {
       table
           .watermark()

@@ -39,7 +39,7 @@ public final class Watermark {
   /** Whether the current entry has refused a batch. */
   private boolean hasRefusal;
 
-  /** The time of the last batch, or 0. */
+  /** The time of the last batch or of {@link #startWith}, or 0. */
   private long activeMillis;
 
   /** No accepted event has a later time than this. */
@@ -95,6 +95,13 @@ public final class Watermark {
     activeMillis = nowMillis;
     hasRefusal |= !isCommitted;
     backlog.addBatch(batch, isCommitted, nowMillis);
+  }
+
+  /** Starts the idle timeout of a table without input, once {@code joined} has begun. */
+  void startWith(Watermark joined, long nowMillis) {
+    if (activeMillis == 0 && joined.activeMillis != 0) {
+      activeMillis = nowMillis;
+    }
   }
 
   /** Takes what a collector has found in all input up to the arrival time {@code endMillis}. */

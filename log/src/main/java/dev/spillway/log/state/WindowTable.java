@@ -71,6 +71,10 @@ public final class WindowTable {
   private List<OutputState> orderedViews = List.of();
 
   private List<EventSteps> eventSteps = List.of();
+
+  /** The tables of each view by event time that reads several. */
+  private List<List<Integer>> joinedTableIds = List.of();
+
   private Catalog catalog = Catalog.EMPTY;
   private Catalog scanCatalog = Catalog.EMPTY;
 
@@ -156,6 +160,15 @@ public final class WindowTable {
    */
   public Catalog getScanCatalog() {
     return scanCatalog;
+  }
+
+  /** Keeps a join by event time from waiting forever for a table that never gets input. */
+  void startJoinedWatermarks(long nowMillis) {
+    for (List<Integer> tableIds : joinedTableIds) {
+      List<Watermark> watermarks =
+          tableIds.stream().flatMap(tableId -> findWatermark(tableId).stream()).toList();
+      watermarks.forEach(joined -> watermarks.forEach(other -> other.startWith(joined, nowMillis)));
+    }
   }
 
   /** Returns the highest watermark that the views of a table allow now. */
@@ -581,6 +594,12 @@ public final class WindowTable {
     views.values().forEach(view -> view.openStateLog(keyGroups.get()));
     stateLogs = views.values().stream().flatMap(view -> view.findStateLog().stream()).toList();
     orderedViews = innerViews.listInPublicationOrder();
+    joinedTableIds =
+        catalog.views().stream()
+            .filter(ViewDefinition::isByEventTime)
+            .map(view -> view.listScans().stream().map(ViewDefinition::tableId).distinct().toList())
+            .filter(tableIds -> tableIds.size() > 1)
+            .toList();
     partitionCounts =
         views.keySet().stream()
             .filter(id -> results.findStream(id).isPresent())

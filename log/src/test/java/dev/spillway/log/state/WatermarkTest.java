@@ -43,6 +43,21 @@ class WatermarkTest {
   }
 
   @Test
+  void tableWithoutInputBecomesIdleAfterTheFirstBatchOfAJoinedOne() {
+    Watermark joined = new Watermark();
+    Runnable startWithJoined = () -> watermark.startWith(joined, nowMillis);
+    runFor(20_000, startWithJoined);
+    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
+
+    joined.addBatch(createBatch(FAST), true, nowMillis);
+    runFor(9_000, startWithJoined);
+    assertThat(watermark.getMillis()).isZero();
+
+    runFor(2_000, startWithJoined);
+    assertThat(watermark.getMillis()).isEqualTo(previousMillis - DELAY_MILLIS);
+  }
+
+  @Test
   void followsTheSlowestBacklogAfterAnOutage() {
     runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
     long[] slowMillis = {previousMillis};
