@@ -165,8 +165,11 @@ final class SourceRequests {
   private boolean isHedgeDue(
       CoverLedger.Gap gap, Wait wait, Optional<Member> origin, Collection<CoverLedger.Gap> gaps) {
     long waitMillis = getWaitMillis(gap.source);
+    if (!wait.isPushExpected && waitMillis < FAILOVER_TIMEOUT_MILLIS && hasCopy(gap, gaps)) {
+      return false;
+    }
     if (origin.filter(Member::isResponsive).isEmpty()) {
-      return (wait.isPushExpected || waitMillis >= getBackupTimeoutMillis(gap, gaps))
+      return (wait.isPushExpected || waitMillis >= MIN_HEDGE_DELAY_MILLIS)
           && !context.hasRegisteredWithin(REGISTRATION_SPREAD_MILLIS);
     }
     if (history.isSuspected(origin.get())) {
@@ -185,20 +188,19 @@ final class SourceRequests {
   }
 
   /**
-   * A new owner gets the slices that a failed node has delivered from their backup, and the owner
-   * of a hedged merge has them already. Neither holds if a second node has failed.
+   * Returns whether the unit has been computed and delivered, so that a new or a hedged merge can
+   * get it from its origin or a backup, or need not finish. Two failed nodes may have lost it.
    */
-  private long getBackupTimeoutMillis(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
+  private boolean hasCopy(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
     return gap.source instanceof Source.UnitPart unit
-            && history.wasDelivered(unit)
-            && gaps.stream()
+        && history.wasDelivered(unit)
+        && (!hasFailedOrigin(unit)
+            || gaps.stream()
                 .noneMatch(
                     other ->
                         other.source instanceof Source.UnitPart part
                             && part.incarnation() != unit.incarnation()
-                            && hasFailedOrigin(part))
-        ? FAILOVER_TIMEOUT_MILLIS
-        : MIN_HEDGE_DELAY_MILLIS;
+                            && hasFailedOrigin(part)));
   }
 
   private boolean hasFailedOrigin(Source.UnitPart part) {
