@@ -24,9 +24,15 @@ Each further job reads its chunks over the same links. The jobs began in three w
 
 ## Changes
 
-- A merge waits 250 for a slice that the failed node has delivered to this node, unless a second node has failed. Other owners ask for an undelivered slice at once, and its shards go to all.
-- All owners ask the same node for a failed node's shard, and the next one only after 250.
+| | Stall | Kill |
+|---|---|---|
+| Before: worst window | 1,078 | 757 |
+| A merge waits 250 for a slice that the failed node has delivered, unless a second node has failed. All owners ask the same node for a shard, and the next one only after 250 | 534 | 1,050 |
 
-**Cost.** If a backup is missing, as that of spilled rows, its recomputation starts 225 later.
+Each figure is one run, and the second machines were busier: their ordinary windows took 200 instead of 110. The failed node's last slice was now computed once, during the election.
+But that trace, which names each job, showed a larger cause. Standbys missed heartbeats and hedged 24 and 61 merges, and those merges asked for whole seconds of **live** nodes to be recomputed: 0.8 and over 2 million records.
+So the wait of 250 now applies to every delivered slice that a new or a hedged merge lacks. Other owners still ask for an undelivered slice at once, and its shards go to all.
+
+**Cost.** If a stalled node's backup is missing, as that of spilled rows, its recomputation starts up to 250 later.
 
 The simulator does not show the problem, because its links do not queue: it recomputed only the last slice before the change too.

@@ -59,6 +59,7 @@ One run per row, with `--ramp 0` and a trace of every task. The kills come 70 be
 | One process per host | 953 | 859, 803 |
 | ... with one class loader | 938 | 911, 816 |
 | One process per host, and the first five changes below | 665 | 709, 580 |
+| All six, on busier machines, with ordinary windows of 200 instead of 110 | 785 | 679, 699 |
 
 **Sharing alone gained nothing.** The workers were warm sooner, and then waited. With one class loader, 90 were ready while 30 to 50 cores were in use. A node's main loop ran for 44% of the time and waited
 as long for a core, so it handled results in groups 40 to 100 apart. A new worker had one credit and a task of 10, and the other three pieces of that task went to warm workers. Workers that were idle for that reason dialed
