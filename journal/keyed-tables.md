@@ -58,16 +58,64 @@ Still open: a compaction of the first segment makes the cache cold, and so does 
 - A bare key was read as a big-endian integer unless it looked like text, so the tombstone of 825373492 deleted 1234. The table now declares it, with Flink's `'key.format' = 'raw'`.
 - With planted bugs, 12 simulator seeds found a compaction past a joined version in 7, and a read that does not wait in all. None found a compaction that drops deletions too early, because the simulated tables are small, so unit tests check that.
 
-## Recipe: the join before the aggregate
+## The join before the aggregate
 
-Not built. `LookupJoinBinder.checkForm` refuses it, and otherwise binds it already: in a record expression, `LOOKUP` needs only `ExpressionCompiler.setJoinedRows`.
+An event must see one version on any executor, a worker's start may grow by 100 ms, and nodes have no CPU or network to spare at the onset of a burst.
 
-Both designs start alike. A slice lies inside one second, so its version is `Lookup.getVersionMillis(slice.endMillis())`, and nothing need be stored. `WindowTable.getMinVersionMillis` must also count the oldest slice whose plan joins the table.
-The router holds a slice's tasks until `TableLog.getAppliedMillis` has reached that version. `Speculator` may go on, because a job that commits into another second must not match: add the version to `SpeculativeJob.matches`.
+### On workers or on owners
 
-| | On workers | On owners |
-|---|---|---|
-| Plan | As bound today | Group also by the join key, and by each event column that an expression mixes with a joined one. `SUM(e.amount * p.rate)` becomes `SUM(amount) * rate` only where rounding allows it |
-| Runtime | A task names its version as chunk ids and checksums. A host keeps those chunks in files, as `JarCache` does, and `RowSearch` runs on mapped files. The base changes rarely, so each second adds four small chunks per key group | A forwarding stage ends as `MergeJoins` does, and regroups into the aggregate's keys. Panes need that stage too |
-| Needs besides | A cache of decoded columns by key for each version, since a search costs some microseconds and a record 0.3. A projection of the base to the joined columns, since 244 MB per host cannot arrive within a second | Accumulators that merge a group under another key. A failure after the join has no record to reject |
-| Weak at | The onset of a burst | Uniform keys: a node's cost is per key, 2 million in a second |
+In the second design, workers also group by the join key, and owners join those groups and group them again. [The experiment](../experiments/join-on-owners/README.md) runs both with the engine:
+3 million events, 2 million products and 8 nodes. These are three runs of one round each, on a 32-core machine whose other cores were busy, so differences below 100 ns are noise.
+
+| `category_stats` alone | Skewed, on workers | Skewed, on owners | Uniform, on workers | Uniform, on owners |
+|---|---|---|---|---|
+| Executor, ns per event above a scan without the view | 464 / 407 / 403 | -135 / 78 / 62 | 656 / 525 / 529 | 134 / 137 / 111 |
+| Partials, MB per window | 0.3 | 2.6 | 0.3 | 17.2 |
+| Combining, ms per node | 0.6 / 0.9 / 1.0 | 6.7 / 6.9 / 6.4 | 0.7 / 0.7 / 0.6 | 82 / 67 / 69 |
+| Exchange, MB per window | Under 0.01 | 1.2 | Under 0.01 | 15.8 |
+| After the close, ms per node | 0.1 / 0.2 / 0.1 | 13 / 10 / 11 | 0.2 / 0.2 / 0.1 | 153 / 118 / 131 |
+
+Beside the views of `curio.sql`, which group by product anyway, the owners' design adds little combining, but the same time after the close.
+
+**Workers won.** Their design takes more CPU in all, about one core at 3 million events a second, but on machines that a burst adds and before the window ends. The owners' cost is on nodes, in series, and grows with the keys.
+Its figures also omit a further network round. And it is not general: a materialized view has no groups, an expression of event and joined columns must be factored or become a key, and a failure after the join has no record to reject.
+
+### How a worker gets the rows
+
+| Option | Why not |
+|---|---|
+| A task names its version's chunks, and a host fetches them by hash | The first plan. A key is searched in about 20 segments, and each compaction sends the same rows again. At the onset, 244 MB per host cannot arrive in a second. Not built |
+| Blocks on demand | Keys are hashed, so the first task of any distribution needs nearly all blocks. Not built |
+| A cache of keys in each worker, filled by its router | A node's cost would be per key and worker, at the onset. Not built |
+| **A mirror per host: one mapped hash table of the joined columns, with all needed versions** | Chosen. A worker maps 16 files, a lookup is one probe, and a host gets each change once. A worker without a launcher's host must load its own first |
+
+| Decision | Reason |
+|---|---|
+| A change is stamped with its first version, in one table | No copy per second, and a retry or a backlog reads an old version from the same files |
+| The node or launcher writes, never an executor | A UDF can kill or hang an executor, and a paused writer would stop its whole host |
+| A follower always starts empty | Nothing is synced, so no file from before a crash is trusted |
+| The position is a time, not a chunk | Any node can continue it, and compactions cause no traffic. The exception is one that drops deletions which the mirror has not seen: it starts again |
+| An executor returns a task instead of waiting | The same executors compute the keyed table, so waiting could deadlock |
+| A mirror's columns are the row type of the `LOOKUP` | Each scan of a subset of views needs the same mirror, and `ALTER TABLE` changes no plan, so no long window restarts |
+| Updates start 300 ms into the second | Otherwise each node reads 64 chunks and projects them just when windows are merged. Its gain was not measured by itself |
+
+Looking up a vector's keys in three passes, so that cache misses overlap, gained less than expected. Above the scan, skewed keys took 351 / 404 / 346 ns before and 464 / 407 / 403 after, and uniform ones 946 / 747 / 491 and 656 / 525 / 529.
+It stays for the uniform case, though one of its three pairs disagrees. In a profile with skewed keys, memory accesses are a third of the view's time, and the rest is spread thinly.
+
+### Against Flink
+
+Flink SQL's temporal join gives the same rows if a change's time is its arrival second plus 2 s, and the same oracle found them exact. With the usual 3 GB it spent most of its time in full collections, so it got 9 GB more, and no checkpoints.
+The method and figures are in [the docs](../docs/performance.md#joins).
+
+### Found on the way
+
+- **A bulk load overwhelms small nodes.** The first runs of `sellers` on eight cold nodes of one core began 2 s after a million rows were acknowledged. The joining views were 20 s late from the start, and the burst met that backlog:
+  its p99 was 57, 28 and 33 s, all rows exact, and views without a join were 3 to 7 s late. Rows are acknowledged far faster than they are applied, and nothing gives other tables priority over them. That is still so. The load now waits for its tables.
+- A table that was behind for 30 s made the events' table refuse input, also for the views without a join. Those that join now [wait](../docs/reshaping.md#a-view-that-waits).
+- A number in a joined `ARRAY<TIMESTAMP>` was read in the events' `'timestamp-unit'`, or after the aggregate in none.
+- `ON x <> 0 AND p.id = 10 / x` failed for 0, because the key was taken out of the `AND`.
+- The search for the earliest needed version walked the expressions of each late view in each entry: 14% of the consensus thread's samples.
+- A scan that still has a dropped or finished view can ask for a version that no longer exists. It is planned again without that view.
+- The simulator found three planted bugs: reading the latest row in its first 4 seeds, early work that is used in the next second in 7, and a mirror that misses dropped deletions in 49.
+
+A Debezium truncate stays a dead letter. It would have to reach every key group, in commit order: a segment would need the offset of its truncate, and reads, compactions and mirrors would each compare with it.
