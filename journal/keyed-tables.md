@@ -64,7 +64,7 @@ An event must see one version on any executor, a worker's start may grow by 100 
 
 ### On workers or on owners
 
-In the second design, workers also group by the join key, and owners join those groups and group them again. [The experiment](../experiments/join-on-owners/README.md) runs both with the engine:
+In the second design, workers also group by the join key, and owners join those groups and group them again. `experiments/join-on-owners` runs both with the engine:
 3 million events, 2 million products and 8 nodes. These are three runs of one round each, on a 32-core machine whose other cores were busy, so differences below 100 ns are noise.
 
 | `category_stats` alone | Skewed, on workers | Skewed, on owners | Uniform, on workers | Uniform, on owners |

@@ -156,8 +156,14 @@ public final class Dataflow {
     startDeadlineMillis = Math.min(startDeadlineMillis, nowMillis + START_TIMEOUT_MILLIS);
     return nowMillis >= startDeadlineMillis
         || (isWarmedUp()
-            && mirrors.isCaughtUp()
+            && hasMirrorsOrLateWindows()
             && environment.jobRunner().getStatus().readyResidentCount() > 0);
+  }
+
+  /** After a restart of all nodes, the views without a join must not wait for a large mirror. */
+  private boolean hasMirrorsOrLateWindows() {
+    return mirrors.isCaughtUp()
+        || admission.getOldestWindowDelayMillis() > MAX_WARM_UP_WINDOW_DELAY_MILLIS;
   }
 
   /** Returns the pipeline of the current incarnation, or null while the node has none. */
