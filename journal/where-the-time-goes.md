@@ -190,3 +190,4 @@ The third table leaves a possible regression of the acknowledgements, and one ma
 3. What do the leader's health signals show when four or five nodes are starved? Steal time cannot be ordered, so real-time processes take those shares of the nodes' CPUs.
 4. What limits 64 nodes at 24 million events/s? One machine has neither the cores nor the memory for them.
 5. Do the changes that follow from these answers hold a step, the faults and `sellers` at the full rate, where workers start on hosts of their own?
+6. With all of them, is the p99 of the main job below 500 ms in each of three runs, and below that of 0.6.0 on the same machines?
