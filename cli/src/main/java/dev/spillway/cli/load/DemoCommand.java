@@ -82,6 +82,11 @@ public final class DemoCommand implements Callable<Integer> {
     output.flush();
     try (DemoCluster cluster = DemoCluster.start(installation, NODE_COUNT, kafkaPort, httpPort)) {
       output.printf("Dashboard: %s/%n%n", cluster.getTarget().httpAddresses().getFirst());
+      output.printf(
+          Locale.ROOT,
+          "Loading %,d products, which the views join...%n",
+          spec.events().productCount());
+      output.flush();
       FraudScorer scorer = FraudScorer.load(installation.getExampleUdfJar());
       RunOptions options =
           new RunOptions(scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, null, "spillway demo");
