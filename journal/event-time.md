@@ -15,6 +15,19 @@
 | A Connect task that lags | It reports when each partition last had nothing to copy. The report is a log entry | `CopyProgress`, `SourceBacklog` |
 | A new view must not lack earlier events | It starts provisionally after the greatest event time, and is moved if an earlier slice proves to hold a later one | `CollectorStart`, `EventTimeBound` |
 
+## Delay
+
+[The experiment](../experiments/event-time-delay/README.md) follows both kinds of view of one table, on three nodes. The figures are from the end of a window, plus the watermark's delay, to its reception.
+The ranges are over three runs of 20 windows, on four cores of a machine that was busy with other work. They compare the views, and are no claim of speed.
+
+| View | Median | Greatest |
+|---|---|---|
+| By arrival time | 20 to 30 ms | 58 to 121 ms |
+| By event time | 235 to 264 ms | 449 to 535 ms |
+| By event time, with a join | 235 to 264 ms | 446 to 527 ms |
+
+The difference is about one window of the collector: a step closes only after all slices that had an earlier watermark are collected.
+
 ## Options that were rejected
 
 These were judged on paper, unless the row says otherwise.
