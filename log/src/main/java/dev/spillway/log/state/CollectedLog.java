@@ -50,7 +50,7 @@ public final class CollectedLog {
   private long deletedStepMillis;
 
   /** The starts of the first and the last step in a chunk. */
-  private record StepRange(long firstMillis, long lastMillis) {}
+  record StepRange(long firstMillis, long lastMillis) {}
 
   CollectedLog(OutputState output) {
     this.output = output;
@@ -114,7 +114,7 @@ public final class CollectedLog {
     return steps.firstMillis <= stepMillis && stepMillis <= steps.lastMillis;
   }
 
-  private StepRange getSteps(long chunkId) {
+  StepRange getSteps(long chunkId) {
     return Objects.requireNonNull(stepsByChunkId.get(chunkId));
   }
 

@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -204,6 +205,24 @@ public final class EventSteps {
         && output.getWindowEnd(startMillis) > sealedMillis) {
       countsByStart.merge(startMillis, counts, StepCount::add);
     }
+  }
+
+  /**
+   * Marks the steps that can have groups in a lost chunk, so that each is skipped when it closes,
+   * without a further refusal of input. Returns whether there is any.
+   */
+  boolean skipLostGroups(LongPredicate isLost) {
+    boolean hasLoss = false;
+    for (CollectedLog log : logs) {
+      for (long chunkId : log.streamChunkIds().filter(isLost::test).toList()) {
+        CollectedLog.StepRange steps = log.getSteps(chunkId);
+        long firstMillis =
+            Math.max(steps.firstMillis(), isStarted ? output.getNextWindowStart() : 0);
+        addLoss(firstMillis, steps.lastMillis(), log.getAssignment(), 0);
+        hasLoss |= firstMillis <= steps.lastMillis();
+      }
+    }
+    return hasLoss;
   }
 
   /**
