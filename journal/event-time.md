@@ -40,6 +40,7 @@ These were judged on paper, unless the row says otherwise.
 | A pane per second of event time | A day of history would cost 86,400 commits, also for a window of an hour |
 | A new view always starts a minute ahead | Built first. It is right, but a user waits a minute for the first row. It remains the fallback |
 | Plan earlier slices again for a new view | Their input can be deleted already |
+| Start the idle timeout when the table is created | A load of history that begins 10 s later would be late as a whole |
 | After an outage, wait a fixed time | Too short for a large backlog, and too long for a small one |
 | After an outage, wait while any event is late | One producer with a slow clock would hold all windows |
 | After a restore, leave a gap for the lost time | Kafka Connect sends those events again, and they would all be late |
@@ -50,4 +51,4 @@ These were judged on paper, unless the row says otherwise.
 - A table with a view by event time is cut into 5 slices a second instead of 3, also for its other views.
 - While a start is provisional, for about two seconds, both definitions read the input. An expression that fails in both gives two dead letters.
 - After a restore, a `TUMBLE` step that overlaps the lost time holds only the events that were kept or sent again. `lost_history` is the only sign.
-- With the simulator's least flow control limit, 200 bytes, each suspended collector window waits for a retry of 100 ms. A backlog of 12 s then took 36 s.
+- Over the flow control limit, a table's merges commit one after another, and each collector has five a second. With the simulator's 200 bytes and seven views, a backlog of 14 s took over 40 s (seed 10000000000339). Seeds with event time therefore have at least 1,000 bytes.
