@@ -209,20 +209,17 @@ public final class EventSteps {
 
   /**
    * Marks the steps that can have groups in a lost chunk, so that each is skipped when it closes,
-   * without a further refusal of input. Returns whether there is any.
+   * without a further refusal of input.
    */
-  boolean skipLostGroups(LongPredicate isLost) {
-    boolean hasLoss = false;
+  void skipLostGroups(LongPredicate isLost) {
     for (CollectedLog log : logs) {
       for (long chunkId : log.streamChunkIds().filter(isLost::test).toList()) {
         CollectedLog.StepRange steps = log.getSteps(chunkId);
         long firstMillis =
             Math.max(steps.firstMillis(), isStarted ? output.getNextWindowStart() : 0);
         addLoss(firstMillis, steps.lastMillis(), log.getAssignment(), 0);
-        hasLoss |= firstMillis <= steps.lastMillis();
       }
     }
-    return hasLoss;
   }
 
   /**

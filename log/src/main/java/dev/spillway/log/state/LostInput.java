@@ -86,9 +86,7 @@ public record LostInput(SequencerState state) {
   /** Applies {@link Command.SkipWindows}, and returns whether it has skipped any window. */
   boolean skipWindows(int tableId) {
     boolean hasSkipped = false;
-    for (EventSteps steps : state.getWindows().getEventSteps()) {
-      hasSkipped |= steps.getTableId() == tableId && steps.skipLostGroups(this::isUnreadable);
-    }
+
     for (PendingInterval interval : streamClosedIntervals().toList()) {
       Damage damage =
           interval.getWindow().tableId() == tableId ? findDamage(interval) : Damage.NONE;
@@ -101,6 +99,11 @@ public record LostInput(SequencerState state) {
         hasSkipped = true;
       } else if (damage == Damage.RESULTS) {
         state.getWindows().restartInterval(interval);
+      }
+    }
+    for (EventSteps steps : state.getWindows().getEventSteps()) {
+      if (hasSkipped && steps.getTableId() == tableId) {
+        steps.skipLostGroups(this::isUnreadable);
       }
     }
     return hasSkipped;
