@@ -17,7 +17,7 @@
 
 ## Delay
 
-[The experiment](../experiments/event-time-delay/README.md) follows both kinds of view of one table, on three nodes. The figures are from the end of a window, plus the watermark's delay, to its reception.
+The experiment in `experiments/event-time-delay` follows both kinds of view of one table, on three nodes. The figures are from the end of a window, plus the watermark's delay, to its reception.
 The ranges are over three runs of 20 windows, on four cores of a machine that was busy with other work. They compare the views, and are no claim of speed.
 
 | View | Median | Greatest |
