@@ -361,6 +361,7 @@ final class CatalogEditor {
     }
     if (table.keepsMembersOf(bound)
         && table.computedColumns().containsAll(bound.computedColumns())
+        && (!view.isByEventTime() || table.watermark().equals(bound.watermark()))
         && view.listFunctions().allMatch(functions::contains)) {
       return false;
     }

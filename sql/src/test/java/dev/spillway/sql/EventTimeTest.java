@@ -51,6 +51,28 @@ class EventTimeTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT COUNT(*) AS n FROM $windows GROUP BY window_start, window_end",
+        "SELECT MAX(n) AS n FROM (SELECT window_end, COUNT(*) AS n FROM $windows GROUP BY window_start, window_end, k) GROUP BY window_end"
+      })
+  void replacedTableMustKeepTheWatermarkColumnOfItsViews(String query) {
+    String table = "CREATE OR REPLACE TABLE clicks (k INT, ts TIMESTAMP(3), other TIMESTAMP(3) %s)";
+    Catalog catalog =
+        plan(
+            table.formatted(", WATERMARK FOR ts AS ts")
+                + "; CREATE VIEW v AS "
+                + query.replace("$windows", WINDOWS));
+
+    for (String clause : List.of("", ", WATERMARK FOR other AS other")) {
+      assertThatThrownBy(() -> Fixtures.applyScript(catalog, table.formatted(clause)))
+          .hasMessageContaining("view v would become invalid");
+    }
+    String longerDelay = table.formatted(", WATERMARK FOR ts AS ts - INTERVAL '5' SECOND");
+    assertThat(Fixtures.applyScript(catalog, longerDelay).views()).isEqualTo(catalog.views());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT TUMBLE_START(ts, INTERVAL '1' SECOND) AS s, COUNT(*) AS n FROM clicks GROUP BY TUMBLE(ts, INTERVAL '1' SECOND)",
         "SELECT HOP_END(ts, INTERVAL '1' SECOND, INTERVAL '5' SECOND) AS e, k FROM clicks GROUP BY k, HOP(ts, INTERVAL '1' SECOND, INTERVAL '5' SECOND)",
         "SELECT COUNT(*) AS n FROM TABLE(CUMULATE(TABLE renamed, DESCRIPTOR(click_time), INTERVAL '1' SECOND, INTERVAL '1' DAY)) $group",
