@@ -5,6 +5,7 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -359,7 +360,13 @@ final class CatalogEditor {
     if (!table.equals(bound)) {
       compiler.checkAddedColumns(view, bound, catalog, viewGraph.readsView(catalog, view.sql()));
     }
+    boolean hasSameEventTime =
+        table
+            .watermark()
+            .map(WatermarkDefinition::time)
+            .equals(bound.watermark().map(WatermarkDefinition::time));
     if (table.keepsMembersOf(bound)
+        && (hasSameEventTime || !view.isByEventTime())
         && table.computedColumns().containsAll(bound.computedColumns())
         && (!view.isByEventTime() || table.watermark().equals(bound.watermark()))
         && view.listFunctions().allMatch(functions::contains)) {

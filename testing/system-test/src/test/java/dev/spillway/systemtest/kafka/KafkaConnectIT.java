@@ -107,7 +107,8 @@ class KafkaConnectIT {
       long resumeMillis = System.currentTimeMillis() + Long.getLong("connect.lagMillis", 4000);
       cluster.awaitStatus(status -> System.currentTimeMillis() > resumeMillis);
       sendTimedEvents(cluster.getBootstrapServers());
-      assertThat(cluster.getStatus().at("/tables/0/watermark_mode").asText()).isEqualTo("source");
+      cluster.awaitStatus(
+          status -> status.at("/tables/0/watermark_mode").asText().equals("source"));
 
       try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
         assertThat(
