@@ -144,3 +144,39 @@ The whole profile, `benchmarks/run --tail 12`, in turn on a machine that ran not
 | Nodes' CPU-seconds per million events | 7.86 / 6.57 / 5.65 | 5.25 / 5.26 / 5.03 |
 
 The host starved the first run of `f27dd84`, which refused input and stayed exact, and disturbed the second. Only the third is a fair comparison.
+
+## Late windows at normal load
+
+0.7.0 seemed to have a worse p99 at normal load than 0.6.0. Most of that was the onset: the normal phase includes the events whose window holds the burst's first ones.
+The rest is compilation. `benchmarks/run --warm-up 15 --lead 15 --hold 10 --tail 0`, in turn, with each thread's time from the scheduler. The host was busy, most of all in the new build's first two runs.
+
+| | 0.6.0 | `5b6741dd` |
+|---|---|---|
+| Seconds that the virtual CPUs waited for the host | 36 / 85 / 40 | 152 / 77 / 27 |
+| C2 per node in the first 15 s, ms per second | 342 / 380 / 376 | 420 / 388 / 439 |
+| C2 in the next 14 s | 49 / 91 / 75 | 151 / 322 / 110 |
+| The main loop then | 130 / 151 / 130 | 162 / 157 / 130 |
+| Normal load p99, ms | 92 / 169 / 116 | 373 / 731 / 124 |
+| Burst p99, ms | 1,051 / 1,203 / 909 | 5,030 / 932 / 888 |
+
+In the quietest pair, the new build gives C2 about 1.4 s more work per node, which is most of its further CPU time. Until C2 has finished, the executor lacks CPU time, and windows wait for their last tasks. Afterwards both builds' windows take 30 to 55 ms.
+A node compiles over 4,000 methods with C2, and no package has more than a fifth of the code. The first two young collections also pause a node for 25 to 55 ms, in which they copy 7 to 10 MB.
+
+| Option | Result |
+|---|---|
+| C2 only for the engine, on two nodes of one cluster | 5 instead of 19 CPU-seconds of C2 in a minute, but 40% more on the main and Kafka loops from then on |
+| Uncommon traps allowed; one collector thread; no branch profiles | No clear change |
+| C2 at `nice` 15; the inlining of larger nodes | A million rows: p99 934 / 604 / 538 and 892 / 565 / 849, against 678 / 541 / 560 at the same time |
+| Each one-core node pinned to a CPU of its own | Undecided, see below |
+
+**Nodes that share their CPUs lose C2's low priority.** `cluster start` pins a node to its own CPUs only if it has two. Otherwise the kernel often leaves a C2 thread alone on one CPU, while the loops and executors queue on another.
+With three nodes on three cores, C2 at `nice` 6 got 300 to 440 ms per second, and an executor at `nice` 2, which was always runnable, 160 to 200. Allowing single CPUs in `CpuList.getShare` gave this, in turn:
+
+| | Shared | Pinned |
+|---|---|---|
+| `fraud` with `--warm-up 20 --lead 12 --hold 12`: steal time in 11 s of the burst, CPU-seconds | 75 / 107 / 136 | 30 / 21 / 0 |
+| Median window at normal load, ms | 402 / 424 / 84 | 98 / 33 / 30 |
+| Burst p99, ms | 7,062 / 9,667 / 8,098 | 1,334 / 432 / 158 |
+| A million rows, on a busy host: p99, ms | 820 / 786 / 758 | 741 / 1,064 / 1,147 |
+
+Every shared `fraud` run had much more steal time, so its rows show no gain, and the last row is a loss in two runs of three. The rule is unchanged until a quiet machine has compared the two.

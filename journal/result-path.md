@@ -82,3 +82,22 @@ The commit was slower in four of them. We suspect that the large results now rea
 - We took the time from the commit to the first row for the server's. Only 2 to 5 ms of it are. The consumer's first poll returns 20,000 decoded rows, 8 to 11 ms after the response.
 - A row takes 0.7 µs in a node, and not the 0.3 to 0.4 of the microbenchmark, which encodes without a pause. Four virtual CPUs halved the time instead of quartering it.
   We suspect that they are two cores, but did not check.
+
+## Cheaper rows
+
+Large results are the worst gap among the [variants](width.md#all-variants-at-one-rate). Of a row's 300 ns, zstd had 42%, rendering 37%, gathering the sorted groups 13% and sorting 8%.
+
+Equal runs on the shared machine differed twofold. So each variant was loaded by a class loader of its own, and they took turns on one thread 100 times. The figures are the median ratios of the encoding's CPU time,
+for `MergeBenchmark`'s input, with the compiler options of a one-core node. Each row includes the kept ones above it.
+
+| | `UNIFORM_KEYS` | `COUNTS` | `STRING_KEY` | `COMPOSITE_KEY` | Bytes |
+|---|---|---|---|---|---|
+| Columns rendered in blocks, and each record written once, in place | 1.05 | 1.05 | 1.05 | 1.09 | |
+| **Single digits and `null` written directly; the states of sums gathered first** | 0.88 | 0.92 | 0.97 | 0.97 | |
+| **A zstd hash table of 256 positions** | 0.85 | 0.86 | 0.93 | 0.94 | 4 to 11% fewer |
+| ... of 64 positions | 0.82 | 0.85 | 0.91 | 0.96 | From 22% fewer to 13% more |
+| ... at level -1 | 0.80 | 0.80 | 0.86 | 0.89 | 8 to 33% more |
+| ... with batches of 512 KiB | 0.85 | 0.88 | 0.95 | 0.97 | 3 to 13% fewer |
+
+The small table is used only for rows without a text column, because a long string that repeats after many rows would no longer be found.
+We had expected the two copies of each row to matter. The cost is the number of pieces, which the first variant did not change. zstd-jni does not export `ZSTD_compressSequences`, which could skip the search for matches.

@@ -230,3 +230,37 @@ Eight nodes, 25 s bursts, one run each. These runs precede commit `6aa57f6`; the
 | `--protocol http` | 1.5 million | 173 | 250 |
 | `--producers 2000`, generator 5.5 s late | 1.5 million | 257 | 4,264 |
 | `--base-rate 300000` | 4.5 million | 694 | 1,647 |
+
+## All variants at one rate
+
+`counts` from 20,000 to 300,000 events/s on three nodes with three cores and no workers, `--warm-up 20 --lead 2 --hold 10`. Three clusters ran at once on a quiet machine. Every run was exact, and each entry is one run.
+
+| Variant | Burst p50, ms | Burst p99 | CPU-seconds per million | What held the slowest events |
+|---|---|---|---|---|
+| Plain | 56 / 59 / 58 | 101 / 93 / 84 | 6.3 / 6.4 / 6.1 | |
+| A step | 56 | 90 | 6.4 | |
+| Six producers | 51 / 54 | 73 / 79 | 5.6 / 5.7 | |
+| gzip | 56 | 186 | 7.2 | One exchange |
+| No compression | 66 | 214 | 7.6 | Several stages |
+| Keyed records | 96 / 79 | 210 / 138 | 9.2 / 8.5 | Acknowledgements |
+| One hot partition | 85 | 274 | 9.0 | Last tasks |
+| Uniform keys | 199 | 255 | 7.7 | Encoding 101, the consumers' decoding 79 |
+| String keys | 217 / 244 | 358 / 324 | 8.0 / 8.3 | Encoding 175, decoding 53 |
+| 2,000 producers | 199 / 199 | 356 / 411 | 8.6 / 8.2 | The throttle |
+
+So we worked on [the encoding of rows](result-path.md#cheaper-rows). libdeflate would decompress gzip in 454 instead of 1,182 ns per event, which is a tenth of that run's CPU time.
+Its only Java binding on Maven Central that we found has had one release, so it was not added.
+
+## `produce`, `tail` and `status`
+
+On two cores of a busy machine, against one node, in turn. Times are in seconds.
+
+| Command | Change | Before | After |
+|---|---|---|---|
+| `produce`, 2 million events: user CPU | The engine's scanner validates a line instead of Jackson | 10.4 / 10.2 / 14.7 | 7.0 / 8.2 / 11.5 |
+| `tail`, 5.2 million rows: user CPU | It also splits a window into rows | 8.8 / 10.5 | 6.5 / 6.9 |
+| `tail`, 60 windows: user CPU | The same, and no timer for a read that cannot block, whose own gain is below the noise | 12.7 / 12.4 / 11.9 | 8.7 / 9.0 / 9.3 |
+| `status`: elapsed | Only the named command's options are set up | 0.90 / 0.98 / 1.17 | 0.78 / 0.96 / 0.78 |
+| | The same, and no certificates are loaded for `http` | 1.06 / 1.29 / 1.37 | 1.06 / 0.76 / 0.92 |
+
+With `-XX:+AutoCreateSharedArchive`, `status` took 0.56 and 0.59, after 1.8 for its first call. It was not kept: the JVM writes the archive when it exits, which delays that exit and adds a way to fail after a command has succeeded.
