@@ -45,6 +45,11 @@ These were judged on paper, unless the row says otherwise.
 | After an outage, wait while any event is late | One producer with a slow clock would hold all windows |
 | After a restore, leave a gap for the lost time | Kafka Connect sends those events again, and they would all be late |
 
+## A step that lost its events
+
+A `TUMBLE` was replaced by a `HOP`, and one entry then moved the watermark past the open steps of both. Steps with input get their panes 16 at a time, and so do steps without input, but the second count began at the switch.
+It reached steps that had input and no pane yet, and they were published as empty. Now it ends at the first such step. The simulator had not found this, and `EventTimeIT` covers it.
+
 ## Limits
 
 - A collector shares no key index with other views, and its tasks get no speculative copy.

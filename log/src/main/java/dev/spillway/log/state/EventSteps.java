@@ -294,7 +294,8 @@ public final class EventSteps {
         output.getOrCreateWindow(startMillis, keyGroups).getOrCreateInterval(startMillis);
       }
     }
-    output.createStepsWithoutInput(sealedMillis);
+    // No step may be computed before it, and each earlier one with input, has its pane.
+    output.createStepsWithoutInput(starts.hasNext() ? starts.next() : sealedMillis);
     for (PendingWindow window : output.getPendingWindows().values()) {
       if (window.endMillis() <= sealedMillis && !window.isClosed(nowMillis)) {
         List<PendingInterval> intervals = window.streamIntervals().toList();

@@ -70,6 +70,7 @@ class EventTimeIT {
     String backup = directory.resolve("backup").toString();
     try (LocalCluster cluster = defineCluster("1 h").withNodes(1).start();
         var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
+      cluster.executeSql(0, VIEW.formatted("replaced", SECONDS));
       for (int index = 0; index < 200; index++) {
         var _ =
             producer.send(
@@ -87,12 +88,27 @@ class EventTimeIT {
           .isBetween(startMillis + 18_000, startMillis + 20_000);
 
       producer.send(new ProducerRecord<>("sales", new Sale(-3, startMillis + 5000).toJson())).get();
+      // The watermark passes the open steps of the TUMBLE and many of the HOP in one entry.
+      cluster.executeSql(
+          0,
+          VIEW.formatted(
+              "replaced",
+              SECONDS.replace("TUMBLE", "HOP").replace("SECOND)", "SECOND, INTERVAL '4' SECOND)")));
+      // Until the start is settled, the watermark stays before it.
+      long settledMillis = System.currentTimeMillis() + 4000;
+      cluster.awaitStatus(_ -> System.currentTimeMillis() > settledMillis);
+      for (int second = 22; second < 62; second++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>("sales", addSale(startMillis + 1000L * second + 999)));
+      }
       producer.send(new ProducerRecord<>("sales", addSale(startMillis + 90_000))).get();
+      checkWindows(readWindows(cluster, "replaced", startMillis + 80_000));
 
       VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, startMillis + 80_000)));
       List<JsonNode> receipts = readWindows(cluster, "seconds", startMillis + 80_000);
-      assertThat(EventTable.sumMember(receipts, "acknowledged_count")).isEqualTo(203);
-      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 9))
+      assertThat(EventTable.sumMember(receipts, "acknowledged_count")).isEqualTo(243);
+      assertThat(EventTable.readRows(cluster, "dead_letters", rows -> rows.size() >= 12))
           .filteredOn(row -> row.path("view").asText().equals("seconds"))
           .map(row -> row.path("reason").asText())
           .satisfiesExactlyInAnyOrder(
