@@ -368,7 +368,6 @@ final class CatalogEditor {
     if (table.keepsMembersOf(bound)
         && (hasSameEventTime || !view.isByEventTime())
         && table.computedColumns().containsAll(bound.computedColumns())
-        && (!view.isByEventTime() || table.watermark().equals(bound.watermark()))
         && view.listFunctions().allMatch(functions::contains)) {
       return false;
     }

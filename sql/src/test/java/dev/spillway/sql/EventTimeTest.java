@@ -105,24 +105,6 @@ class EventTimeTest {
         .hasMessageContaining(reason);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", ", WATERMARK FOR other AS other"})
-  void tableKeepsTheWatermarkColumnOfItsViews(String clause) {
-    String table = "CREATE OR REPLACE TABLE clicks (ts TIMESTAMP(3), other TIMESTAMP(3)%s);";
-    Catalog catalog =
-        plan(
-            table.formatted(", WATERMARK FOR ts AS ts")
-                + "CREATE VIEW v AS SELECT COUNT(*) AS n FROM $windows $group");
-
-    assertThatThrownBy(() -> Fixtures.applyScript(catalog, table.formatted(clause)))
-        .hasMessageContaining("view v would become invalid");
-    assertThat(
-            Fixtures.applyScript(
-                    catalog, table.formatted(", WATERMARK FOR ts AS ts - INTERVAL '1' SECOND"))
-                .views())
-        .isEqualTo(catalog.views());
-  }
-
   @Test
   void eventsWithoutAnOpenStepAreDeadLettersAndCountInTheWatermarksStep() {
     long stepMillis = LocalPipeline.WINDOW_START - 5000;

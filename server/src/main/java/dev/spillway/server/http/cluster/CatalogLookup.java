@@ -71,7 +71,7 @@ public final class CatalogLookup {
           "view '"
               + name
               + "' has no aggregate, so it is a named query that publishes nothing;"
-              + " read it in a view with a window and GROUP BY");
+              + " use CREATE MATERIALIZED VIEW, or read it in a view with a window and GROUP BY");
     }
     return cluster
         .catalog()
