@@ -31,6 +31,8 @@ Container and function platforms return at once, which ended the slot and revoke
 The same lists give the launcher its platform's start time, from which it derives when a launch is late. A key whose worker dies before it is ever listed stays valid until the start's timeout.
 
 A command's worker gets the launcher's AOT cache through a file of JVM options. Its training calls no UDF, because a platform may be there to keep user code away from the cluster's secret.
+From the request to the connection, in five starts each on a quiet machine, a child process took 97 to 105 ms, a command's worker with the cache 136 to 187, and one without it 276 to 318.
+Beyond a child's work, it runs the script and exchanges its ticket.
 Building the cache in the worker would cost CPU-seconds in a burst, and its container is then discarded.
 
 ## Kafka Connect

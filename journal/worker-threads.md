@@ -49,6 +49,18 @@ Each copy of the UDF is initialized and compiled separately, and interpreted thr
 An earlier compilation of loops, without feedback from the queue's length, took its mean from 164 to 114 on a noisy machine. More compiler threads, a larger heap, huge pages, no relocation,
 no replay of the profiles and lower thresholds for C2 were within the noise. No background compilation, and no on-stack replacement, were slower.
 
+Each kept change in turn, on a slower machine, where 12,000 records need 260. Each cell has three series, as medians of five interleaved starts.
+
+| | First result | 12,000 records |
+|---|---|---|
+| A process per worker | 354 / 340 / 352 | 744 / 750 / 755 |
+| One process | 326 / 320 / 326 | 653 / 633 / 639 |
+| And loops are compiled early | 267 / 237 / 265 | 618 / 553 / 618 |
+| And the launcher checks the cache | 248 / 209 / 233 | 601 / 543 / 570 |
+| And the warm-up during the handshake | 242 / 216 / 253 | 585 / 540 / 585 |
+
+The warm-up gains nothing here, where the router answers at once. It takes the first task's CPU time from 90 to 35. Training the cache with the engine limited to C1 was slower: 638 / 575 / 630.
+
 ## The reference cluster
 
 One run per row, with `--ramp 0` and a trace of every task. The kills come 70 before a window's end. The machines' load differs between rows.
