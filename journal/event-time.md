@@ -56,4 +56,4 @@ It reached steps that had input and no pane yet, and they were published as empt
 - A table with a view by event time is cut into 5 slices a second instead of 3, also for its other views.
 - While a start is provisional, for about two seconds, both definitions read the input. An expression that fails in both gives two dead letters.
 - After a restore, a `TUMBLE` step that overlaps the lost time holds only the events that were kept or sent again. `lost_history` is the only sign.
-- Over the flow control limit, a table's merges commit one after another, and each collector has five a second. With the simulator's 200 bytes and seven views, a backlog of 14 s took over 40 s (seed 10000000000339). Seeds with event time therefore have at least 1,000 bytes.
+- Over the flow control limit, a table's merges commit one after another, and each collector has five a second. With the simulator's 200 bytes and seven views, a backlog of 14 s took over 40 s (seed 10000000000339). That is [known issue](../README.md#known-issues) E1. The seed passed with 1,000 bytes.

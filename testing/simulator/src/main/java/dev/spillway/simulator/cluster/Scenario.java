@@ -234,9 +234,7 @@ public record Scenario(
             pick(random, List.of(1000L, 30_000L)),
             1L << 30,
             pick(random, List.of(8L, 1_000_000L, 1_000_000L)),
-            Math.max(
-                pick(new SplittableRandom(~seed).split(), List.of(200L, 4000L, 1L << 30, 1L << 30)),
-                pickSchema(seed).getMinFlowControlBytes()),
+            pick(new SplittableRandom(~seed).split(), List.of(200L, 4000L, 1L << 30, 1L << 30)),
             pick(new SplittableRandom(~seed + 1).split(), SPILL_BYTE_COUNTS),
             pick(random, List.of(128, 1 << 20, 1 << 20)),
             // A separate generator, so that the regression seeds keep their other choices.

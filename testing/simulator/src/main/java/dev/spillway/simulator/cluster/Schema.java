@@ -380,14 +380,6 @@ public final class Schema {
   }
 
   /**
-   * Returns the least flow control limit with which its views catch up. The suspended merges of a
-   * table commit one after another, and each collector has five windows a second.
-   */
-  long getMinFlowControlBytes() {
-    return hasEventTime() ? 1000 : 1;
-  }
-
-  /**
    * Returns the load of a long run. With event time, a new aggregate can take a minute to apply.
    */
   int getLongRunMillis() {
