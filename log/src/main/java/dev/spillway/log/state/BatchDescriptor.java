@@ -45,6 +45,11 @@ public record BatchDescriptor(
         tableId, partition, key, recordCount, digest, valueDigest, 0, isPathChange);
   }
 
+  BatchDescriptor toPathChange() {
+    return new BatchDescriptor(
+        tableId, partition, key, recordCount, digest, valueDigest, length, true);
+  }
+
   public boolean isRefused() {
     return length == 0;
   }
@@ -57,13 +62,12 @@ public record BatchDescriptor(
         reader.readVarInt(),
         reader.readLong(),
         reader.getVersion() == 3 ? NO_VALUE_DIGEST : reader.readInt(),
-        reader.readVarInt(),
-        reader.getVersion() > 8 && reader.readBoolean());
+        reader.readVarInt());
   }
 
+  /** Omits {@code isPathChange}, which {@link CommandCodec} writes at the end of the command. */
   void writeTo(WireWriter writer) {
     key.writeTo(writer.writeVarInt(tableId).writeVarInt(partition));
     writer.writeVarInt(recordCount).writeLong(digest).writeInt(valueDigest).writeVarInt(length);
-    writer.writeBoolean(isPathChange);
   }
 }

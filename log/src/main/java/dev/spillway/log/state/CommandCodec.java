@@ -6,6 +6,7 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.ViewDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,6 +48,7 @@ final class CommandCodec {
               long catalogVersion) -> {
         chunk.writeTo(writer.writeByte(7));
         writer.writeList(batches, BatchDescriptor::writeTo).writeVarLong(catalogVersion);
+        batches.forEach(batch -> writer.writeBoolean(batch.isPathChange()));
       }
       case Command.CommitResult(ResultHeader header, Optional<ChunkDescriptor> chunk) -> {
         header.writeTo(writer.writeByte(COMMIT_RESULT_TAG));
@@ -184,11 +186,7 @@ final class CommandCodec {
               reader.readVarInt(), NodeReport.readFrom(reader), reader.readBoolean());
       case 5 -> new Command.Drain(reader.readVarInt());
       case 6 -> new Command.Remove(reader.readVarInt());
-      case 7 ->
-          new Command.CommitInput(
-              ChunkDescriptor.readFrom(reader),
-              reader.readList(BatchDescriptor::readFrom),
-              reader.getVersion() < 5 ? Long.MAX_VALUE : reader.readVarLong());
+      case 7 -> readCommitInput(reader);
       case COMMIT_RESULT_TAG ->
           new Command.CommitResult(
               ResultHeader.readFrom(reader), reader.readOptional(ChunkDescriptor::readFrom));
@@ -290,5 +288,16 @@ final class CommandCodec {
       case 23 -> new Command.Readmit(reader.readVarInt());
       default -> throw new FormatException("unknown sequencer command " + tag);
     };
+  }
+
+  /** Entry versions 5 and 9 each append a field, so the encoding of version 4 is a prefix. */
+  private static Command.CommitInput readCommitInput(WireReader reader) {
+    ChunkDescriptor chunk = ChunkDescriptor.readFrom(reader);
+    List<BatchDescriptor> batches = new ArrayList<>(reader.readList(BatchDescriptor::readFrom));
+    long catalogVersion = reader.getVersion() < 5 ? Long.MAX_VALUE : reader.readVarLong();
+    if (reader.getVersion() > 8) {
+      batches.replaceAll(batch -> reader.readBoolean() ? batch.toPathChange() : batch);
+    }
+    return new Command.CommitInput(chunk, batches, catalogVersion);
   }
 }
