@@ -407,3 +407,29 @@ After that follower was killed, its partition got no row for the remaining 49 s.
 
 **`bbaee236` kept all 23 promises on an idle machine**, with fault seed 376417: 249 faults, 12,811,260 acknowledged events and 73 changes of the leader. The latest window was 10.1 s late, and the longest stall of one client was 11.6 s.
 `075a87a3`, with a `HOP`, a `CUMULATE` and a distinct count in the schema, kept all 23 in a campaign of 480 s on a busy machine. The campaign has no zones, keyed tables or joins.
+
+## Joins, materialized views and event time
+
+A third workload, [joins.sql](../testing/promise-check/campaign/joins/joins.sql), added six checks. Each key has one producer, so the acknowledgements order its changes, and each change has its own revision.
+The oracle cannot know the watermark, so it takes the dead letters as given, and requires of a late one that its step had ended 2 s before its arrival. It would therefore miss a watermark that does not wait after an outage.
+The Java checker now leaves the dead letters of that workload's table to this oracle, and they do not count as its readers' progress. No limit changed. Ten defects were planted by hand in a recorded history, and each failed the expected check.
+
+**`dbf29439` kept 25 of 29 checks, and failed the four that limit time.** The run had fault seed 388148, 193 faults and 5.0 million acknowledged events, on 12 shared cores instead of 22 idle ones, at load averages of about 70 to 85.
+Nothing was lost, repeated or wrong. The run cannot tell starvation from a regression; `ccb9b8d` failed the same way [on such cores](#the-redesign-on-starved-cores).
+
+| Failed check | Worst |
+|---|---|
+| `RECOVERY` | 102.7 s for all producers, and 255.9 s for one client. In the first, the table was refused because its results were delayed |
+| `WINDOW_LATENESS` | 235.4 s |
+| `LARGE_STATE` | 79.8 s, in nine stalls |
+| `JOINS_RECOVERY` | 52.8 s for a stream by event time, and 31.5 s for a producer. A watermark also stands after each outage, so those streams are the likeliest to exceed 30 s on an idle machine |
+
+The campaign changes no definition, and found none of the following. Scripts with real processes did, and each was repeated after its fix.
+
+| Trigger | Consequence | Fix |
+|---|---|---|
+| A short `TUMBLE` by event time is replaced by a long window, and the watermark then passes over 16 steps at once | **Whole steps were lost**, also from the receipts. Random replacements beside a killed node showed it in one view of eight | `755c67f1` |
+| The first event has the time 0, under a second aggregation of a `HOP` | The node published every step since 1970, until its heap was full | `53dd08c1` |
+| A join by event time with a table that has never had input | No window | `21999d80` |
+| A table loses the `WATERMARK` that a view uses | The view stopped | `1ed4a91e` |
+| `ON x <> 0 AND p.k = 10 / x` | A dead letter despite the guard | `e7fc5ab5` |
