@@ -110,7 +110,8 @@ The method and figures are in [the docs](../docs/performance.md#joins).
 ### Found on the way
 
 - **A bulk load overwhelms small nodes.** The first runs of `sellers` on eight cold nodes of one core began 2 s after a million rows were acknowledged. The joining views were 20 s late from the start, and the burst met that backlog:
-  its p99 was 57, 28 and 33 s, all rows exact, and views without a join were 3 to 7 s late. Rows are acknowledged far faster than they are applied, and nothing gives other tables priority over them. That is still so. The load now waits for its tables.
+  its p99 was 57, 28 and 33 s, all rows exact, and views without a join were 3 to 7 s late. Rows are acknowledged far faster than they are applied, and nothing gives other tables priority over them. That is still so. The load now waits for its tables, and the p99 is 436 / 290 / 288 ms.
+  That misses 250. Without the joins it was 194 / 223, in an earlier build. Untried: windows of 500 ms for keyed tables, which would halve their commits and double the wait of a read.
 - A table that was behind for 30 s made the events' table refuse input, also for the views without a join. Those that join now [wait](../docs/reshaping.md#a-view-that-waits).
 - A number in a joined `ARRAY<TIMESTAMP>` was read in the events' `'timestamp-unit'`, or after the aggregate in none.
 - `ON x <> 0 AND p.id = 10 / x` failed for 0, because the key was taken out of the `AND`.

@@ -16,6 +16,8 @@ That is too short to fill the windows of 5 and 10 minutes, so only `show_audienc
 The nodes are not short of CPU time: the state threads took 3 to 4% of a core, and the merges under 2%. But all of it falls into the 100 ms after the end of a step.
 By a profile, only 107 of 380 samples of the state threads finish the step. The others add its pane and prepare the next step, on owners and standbys, while the rows are replicated and committed.
 
+With the joins and their two keyed tables, three later runs had a burst p99 of 436 / 290 / 288, and a mean `merge` of 82 / 72 / 81. In the first, the window at the onset took 369 ms.
+
 ## What to try
 
 A replica for which no merge waits could pause for the first quarter of a step, and at most 200 ms. That would move over two thirds of the state's work out of the way, and a standby would have
