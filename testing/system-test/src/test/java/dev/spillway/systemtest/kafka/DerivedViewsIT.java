@@ -234,7 +234,9 @@ class DerivedViewsIT {
         .ignoreExceptionsInstanceOf(IOException.class)
         .until(
             () -> cluster.getAllWindows(1, view),
-            page -> getMillis(page, "published_to") > lastMillis)
+            // Before its first window, published_to is the view's start, which can follow all
+            // input.
+            page -> getMillis(page, "published_to") > lastMillis && !page.path("windows").isEmpty())
         .path("windows")
         .valueStream()
         .toList();
