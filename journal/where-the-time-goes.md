@@ -191,3 +191,45 @@ The third table leaves a possible regression of the acknowledgements, and one ma
 4. What limits 64 nodes at 24 million events/s? One machine has neither the cores nor the memory for them.
 5. Do the changes that follow from these answers hold a step, the faults and `sellers` at the full rate, where workers start on hosts of their own?
 6. With all of them, is the p99 of the main job below 500 ms in each of three runs, and below that of 0.6.0 on the same machines?
+
+## The fourth table: against 0.6.0
+
+One reference cluster, taken as it came. `89eb53a9` alternated with `dbf29439`, and ran first. Every row was exact.
+
+| | 0.6.0 | `dbf29439` |
+|---|---|---|
+| Steal time of the two worst nodes, % | 44, 4 / 16, 15 / 43, 5 | 13, 9 / 16, 15 / 5, 1 |
+| p50 | 189 / 236 / 222 | 117 / 167 / 151 |
+| p99 | 501 / 416 / 453 | 223 / 278 / 277 |
+| p99 of the first 10 s | 598 / 477 / 512 | 188 / 381 / 305 |
+| Worst window | 413 / 327 / 389 | 174 / 344 / 252 |
+| Acknowledgement p99 | 159 / 141 / 146 | 91 / 102 / 87 |
+| Nodes' CPU-seconds | 434 / 490 / 455 | 448 / 499 / 478 |
+
+**All three runs are below 500 ms, and below each run of 0.6.0.** Only the second pair had equal steal time, and it gained a third. In the other two, 0.6.0 met a much worse node, so they overstate the gain.
+None had the four or five starved nodes of the third table. The goal of 150 is missed, and the nodes use 2 to 5% more CPU time.
+
+The mean event now spends 41 to 53 ms until its acknowledgement, 30 to 43 in the result's copies and commit, 13 to 16 in the merge, 8 to 16 in the exchange and 16 to 37 in the delivery and its rows. So the result's commit is furthest from its floor.
+
+### The runs that led there
+
+One run each, on other clusters unless the row says so. The other journal files have the changes: [shares](proportional-shares.md), [workers](worker-threads.md), [recomputation](recomputation.md), [traffic](node-traffic.md) and [scale](scale-simulation.md).
+
+| Build | Case | Worst steal time | p50 | p99 | Finding |
+|---|---|---|---|---|---|
+| `5b6741dd` | The main job | 30; 18 | 205; 168 | 778; 250 | In the first, a node without steal time also lost its work, so six nodes carried the onset |
+| `bbaee236` | The same | 5 | 181 | 322 | |
+| `5b6741dd` | `log.node-timeout-ms=5000` | 4 | 142 | 188 | Quiet machines, so it says nothing about moving work |
+| `5b6741dd` | Five nodes starved by `--steal`; the same with that timeout | 4 | 3,676; 599 | 10,240; 1,492 | The moves caused the collapse, and the lack of CPU time the rest |
+| `5b6741dd` | A step, workers killed, leader stalled, leader killed | 26 | 184 | 1,011 | Worst windows of 905, 900, 504 and 957 |
+| `dbf29439` | The same, on the fourth table's cluster | 35 | 153 | 756 | 482, 700, 304 and 225 |
+| With the first shared JVM | A step and four faults | 12 | 307 | 8,462 | The leader's kill followed its stall by 11 s, and producers fell 8 s behind |
+| With the new shares | The same | 4 | | | **Not exact**: 255 stored events were reported to their producer as perhaps stored. `2c1c1649` fixes the inferred cause, and two later runs with those faults were exact |
+| `b535f6ca` | `sellers` at 3 million/s, workers and the leader killed | 17 | 960 | 10,265 | Nodes were 13 to 21% idle, while resident executors took half a core of each. One merge took 4.8 s after the kill, for an unknown reason |
+| `b535f6ca` | `counts` at 10 million/s | 9 | 2,080 | 5,714 | 8.8 million were accepted, with all nodes equally busy |
+
+### Wrong guesses
+
+- A long `log.node-timeout-ms` does not turn the moves off: two starved nodes still lost most of their work.
+- The p99 at normal load seemed to have regressed. Much of that was the events of the last normal second, whose window is the burst's first.
+- We expected one JVM per host to shorten the onset by itself. It gained nothing until the saturated routers fed their ready workers.
