@@ -25,3 +25,11 @@ One feature, a join of two streams with state, is in six of the nine missing que
 
 Flink SQL runs the same script and is exact against the same oracle, which checks the oracle and our reading of the functions. The first run was exact on both systems, and no function was missing.
 An event's time is the present, so one run takes only one branch of q14's `CASE`.
+
+## The first timing
+
+The figures are in [the manual](../docs/nexmark.md#beside-flink). Each run had its own seed, and nothing was tuned on either side.
+
+- Without windows, Spillway takes 0.36 of Flink's CPU. Its delay is the wait for the end of the second, plus about 100 ms. A `TUMBLE` of 0.1 s should shorten that, but was not measured.
+- With windows it takes 0.7, which misses the aim of half, and its median row comes about 0.4 s later. Unmeasured suspects: q7 makes a group of every bid, q5 computes its `HOP` twice, and event time adds a collector of 200 ms.
+- On three nodes, all 15 queries were also exact in one run with a burst of four times, and in one with a killed leader and a node paused for 6 s.
