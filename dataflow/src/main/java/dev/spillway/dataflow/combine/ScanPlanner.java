@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.routing.UdfPool;
+import dev.spillway.dataflow.routing.task.UdfPool;
 import dev.spillway.dataflow.table.LocalMirrors;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;

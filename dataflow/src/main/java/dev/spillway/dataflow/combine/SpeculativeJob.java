@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.routing.Job;
-import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
+import dev.spillway.dataflow.routing.task.Job;
+import dev.spillway.dataflow.routing.task.JobListener;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;

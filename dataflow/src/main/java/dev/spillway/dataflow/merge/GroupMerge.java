@@ -72,7 +72,7 @@ final class GroupMerge {
 
   /** What the table holds and lacks. It is replaced when the table is discarded. */
   private final class Input implements PaneReader.Listener {
-    final CoverLedger ledger = new CoverLedger();
+    final SourceTracker sources = new SourceTracker();
     final SourceRequests requests =
         new SourceRequests(context, dependencies.outbox, dependencies.history, target, stage);
     final List<MergeInput> parts =
@@ -152,7 +152,7 @@ final class GroupMerge {
     for (MergeInput part : input.parts) {
       part.poll(
           (source, sliceEndMillis, shardCount) -> {
-            input.ledger.expect(source, sliceEndMillis, shardCount);
+            input.sources.expect(source, sliceEndMillis, shardCount);
             input.requests.add(source, isPushExpected && !isHedge);
           });
     }
@@ -183,7 +183,7 @@ final class GroupMerge {
     Source source = contribution.id().source();
     boolean isWholeUnit = source instanceof Source.UnitPart part && part.isWhole();
     // After a disagreement, all merges take each shard from the same node, and nothing else.
-    if (!input.ledger.isMissing(source) || (isWholeUnit && target.generation() > 0)) {
+    if (!input.sources.isMissing(source) || (isWholeUnit && target.generation() > 0)) {
       context.metrics().duplicateContributions.inc();
       return;
     }
@@ -200,14 +200,14 @@ final class GroupMerge {
             && interval instanceof PendingWindow
             && (stage.getDefinition().getCost() != Stage.Cost.ALL_GROUPS
                 || stage.getKeyGroups().count() == 1);
-    for (Contribution accepted : input.ledger.accept(contribution, canWholeUnitArrive)) {
+    for (Contribution accepted : input.sources.accept(contribution, canWholeUnitArrive)) {
       input.hasDeadLetters |= WindowMerger.hasDeadLetters(accepted.rows());
       table.add(accepted.rows(), isUrgent);
       input.blocks.addContribution(accepted);
     }
     if (isClosed) {
       trace = context.endStep(contribution.trace(), DelayTrace.Step.EXCHANGE, senderId);
-      if (input.ledger.getGaps().isEmpty() && isOnCriticalPath()) {
+      if (input.sources.getGaps().isEmpty() && isOnCriticalPath()) {
         recordLastContribution(contribution, isWholeUnit);
       }
       finishIfCovered();
@@ -239,7 +239,7 @@ final class GroupMerge {
     return !isFinished
         && !isSuspended
         && (isClosed
-            || !input.ledger.getGaps().isEmpty()
+            || !input.sources.getGaps().isEmpty()
             || !input.blocks.isFinished()
             || input.parts.stream().anyMatch(MergeInput::isBlocked));
   }
@@ -247,7 +247,7 @@ final class GroupMerge {
   /** Requests the sources that are overdue. */
   void poll(SourceRequests.Sender sender) {
     applyState(true);
-    input.requests.poll(input.ledger.getGaps(), sender);
+    input.requests.poll(input.sources.getGaps(), sender);
   }
 
   /**
@@ -326,13 +326,13 @@ final class GroupMerge {
 
   /** Returns the memory that this merge needs, and that the pool cannot reclaim. */
   long getPinnedBytes() {
-    long byteCount = table.getPinnedBytes() + input.ledger.getStagedBytes();
+    long byteCount = table.getPinnedBytes() + input.sources.getStagedBytes();
     return isFinished ? byteCount : Math.max(byteCount, discardedBytes);
   }
 
   /** Adds the keys and the waiting rows. The table's memory is in the pool. */
   void addMemoryUsage(MemoryUsage usage) {
-    long rowBytes = table.getIsolatedRowBytes() + input.ledger.getStagedBytes();
+    long rowBytes = table.getIsolatedRowBytes() + input.sources.getStagedBytes();
     usage.addMemory(getTableId(), rowBytes, rowBytes, false);
     // Refusing input cannot stop a closed window from growing, and would keep a step of event time
     // open.
@@ -348,7 +348,7 @@ final class GroupMerge {
   private void finishIfCovered() {
     if (isFinished
         || !isClosed
-        || !input.ledger.getGaps().isEmpty()
+        || !input.sources.getGaps().isEmpty()
         || !input.blocks.isFinished()
         || !input.parts.stream().allMatch(MergeInput::isFinished)
         || !isResultNeeded()) {

@@ -130,9 +130,9 @@ final class SourceRequests {
   }
 
   /** Sends the requests that are due. */
-  void poll(Collection<CoverLedger.Gap> gaps, Sender sender) {
+  void poll(Collection<SourceTracker.Gap> gaps, Sender sender) {
     Assignment assignment = new Assignment(context.getState());
-    for (CoverLedger.Gap gap : gaps) {
+    for (SourceTracker.Gap gap : gaps) {
       Wait wait = Objects.requireNonNull(waits.get(gap.source));
       boolean isOverdue = !wait.isPushExpected || getWaitMillis(gap.source) >= FIRST_RETRY_MILLIS;
       switch (gap.source) {
@@ -163,7 +163,10 @@ final class SourceRequests {
   }
 
   private boolean isHedgeDue(
-      CoverLedger.Gap gap, Wait wait, Optional<Member> origin, Collection<CoverLedger.Gap> gaps) {
+      SourceTracker.Gap gap,
+      Wait wait,
+      Optional<Member> origin,
+      Collection<SourceTracker.Gap> gaps) {
     long waitMillis = getWaitMillis(gap.source);
     if (!wait.isPushExpected && waitMillis < FAILOVER_TIMEOUT_MILLIS && hasCopy(gap, gaps)) {
       return false;
@@ -191,7 +194,7 @@ final class SourceRequests {
    * Returns whether the unit has been computed and delivered, so that a new or a hedged merge can
    * get it from its origin or a backup, or need not finish. Two failed nodes may have lost it.
    */
-  private boolean hasCopy(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
+  private boolean hasCopy(SourceTracker.Gap gap, Collection<SourceTracker.Gap> gaps) {
     return gap.source instanceof Source.UnitPart unit
         && history.wasDelivered(unit)
         && (!hasFailedOrigin(unit)
@@ -215,7 +218,7 @@ final class SourceRequests {
    * Returns whether at most a quarter of the nodes owe their unit of the same slice. Otherwise the
    * cluster or this node is slow. A group of origins has too few units to tell.
    */
-  private boolean isStraggler(CoverLedger.Gap gap, Collection<CoverLedger.Gap> gaps) {
+  private boolean isStraggler(SourceTracker.Gap gap, Collection<SourceTracker.Gap> gaps) {
     long missingCount =
         gaps.stream().filter(other -> other.sliceEndMillis == gap.sliceEndMillis).count();
     return stage.getDefinition().getSpread() != Stage.Spread.BY_ORIGIN

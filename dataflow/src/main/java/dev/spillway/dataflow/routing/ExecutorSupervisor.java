@@ -3,7 +3,15 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.dataflow.routing.executor.Attempt;
+import dev.spillway.dataflow.routing.executor.ExecutorPool;
+import dev.spillway.dataflow.routing.executor.RemoteExecutor;
+import dev.spillway.dataflow.routing.executor.RouterMetrics;
+import dev.spillway.dataflow.routing.isolation.PoisonIsolator;
 import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.routing.scheduling.Dispatcher;
+import dev.spillway.dataflow.routing.task.PlanRegistry;
+import dev.spillway.dataflow.routing.task.RoutedPlan;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;

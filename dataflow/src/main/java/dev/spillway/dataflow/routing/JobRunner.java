@@ -1,5 +1,7 @@
 package dev.spillway.dataflow.routing;
 
+import dev.spillway.dataflow.routing.task.Job;
+import dev.spillway.dataflow.routing.task.JobListener;
 import dev.spillway.engine.plan.TablePlan;
 
 /** Computes the partial aggregates of committed input. Main loop only. */

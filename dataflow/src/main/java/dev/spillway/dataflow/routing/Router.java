@@ -2,9 +2,24 @@ package dev.spillway.dataflow.routing;
 
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 
+import dev.spillway.dataflow.routing.executor.ExecutorPool;
+import dev.spillway.dataflow.routing.executor.RemoteExecutor;
+import dev.spillway.dataflow.routing.executor.RouterMetrics;
+import dev.spillway.dataflow.routing.isolation.ExecutorMonitor;
 import dev.spillway.dataflow.routing.scaling.ArrivalRate;
+import dev.spillway.dataflow.routing.scaling.Launches;
+import dev.spillway.dataflow.routing.scaling.RemoteLauncher;
 import dev.spillway.dataflow.routing.scaling.Scaler;
+import dev.spillway.dataflow.routing.scaling.WorkerFleet;
 import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
+import dev.spillway.dataflow.routing.scheduling.Dispatcher;
+import dev.spillway.dataflow.routing.scheduling.StragglerMonitor;
+import dev.spillway.dataflow.routing.task.Job;
+import dev.spillway.dataflow.routing.task.JobListener;
+import dev.spillway.dataflow.routing.task.PlanRegistry;
+import dev.spillway.dataflow.routing.task.RoutedPlan;
+import dev.spillway.dataflow.routing.task.RouterEnvironment;
+import dev.spillway.dataflow.routing.task.TaskTracker;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
@@ -45,7 +60,7 @@ public final class Router implements JobRunner {
   private static final double SPARE_LOCAL_FACTOR = 5;
 
   private final RouterConfig config;
-  private final ClusterView cluster;
+  private final RouterEnvironment cluster;
   private final Clock clock;
   private final Scheduler mainLoop;
   private final ResidentControl residents;
@@ -74,12 +89,12 @@ public final class Router implements JobRunner {
       Scheduler mainLoop,
       PrometheusRegistry registry,
       ResidentControl residents) {
-    this(config, new LogClusterView(log), clock, mainLoop, registry, residents);
+    this(config, new LogRouterEnvironment(log), clock, mainLoop, registry, residents);
   }
 
   Router(
       RouterConfig config,
-      ClusterView cluster,
+      RouterEnvironment cluster,
       Clock clock,
       Scheduler mainLoop,
       PrometheusRegistry registry,
@@ -93,7 +108,9 @@ public final class Router implements JobRunner {
     metrics = new RouterMetrics(registry);
     dispatcher = new Dispatcher(cluster, clock, mainLoop, pool, residents, metrics);
     launches = new Launches(metrics);
-    fleet = new WorkerFleet(config, cluster, pool, launches, metrics, lastTickNanos);
+    WorkerFleet.Limits limits =
+        new WorkerFleet.Limits(config.minWorkers(), config.maxWorkers(), config.forcedWorkers());
+    fleet = new WorkerFleet(limits, cluster, pool, launches, metrics, lastTickNanos);
     supervisor =
         new ExecutorSupervisor(
             config, clock, pool, plans, dispatcher, metrics, new ProcessListener());

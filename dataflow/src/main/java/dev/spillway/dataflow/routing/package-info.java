@@ -17,8 +17,8 @@
  *   <li>{@code ExecutorSupervisor} receives the result, or notices that the executor is lost.
  * </ol>
  *
- * <p>Beside that path, {@code WorkerFleet} and {@code Launches} start the workers that the {@code
- * scaling} package asks for. {@code PoisonIsolator}, {@code PlanStall}, {@code PoolAssignments} and
- * {@code ResidentReservations} keep a failing UDF from delaying other views.
+ * <p>Each subpackage uses only earlier ones: {@code task} holds the work, {@code executor} the
+ * executors, {@code isolation} keeps a failing UDF from delaying other views, {@code scaling}
+ * starts and retires workers, and {@code scheduling} assigns tasks to executors.
  */
 package dev.spillway.dataflow.routing;

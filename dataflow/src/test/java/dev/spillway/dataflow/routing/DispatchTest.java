@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;

@@ -4,6 +4,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.CONFIG;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.InputChunk;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
+import dev.spillway.dataflow.routing.task.RoutedPlan;
+import dev.spillway.dataflow.routing.task.RouterEnvironment;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
@@ -25,7 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /** The log as the first of eight nodes sees it, with one table of one partition. */
-final class FakeCluster implements ClusterView {
+final class FakeCluster implements RouterEnvironment {
   BiConsumer<Integer, InputChunk> inputListener;
   int peerWorkerCount;
 

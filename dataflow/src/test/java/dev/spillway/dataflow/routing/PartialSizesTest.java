@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.PartialSizes;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.TaskLimits;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import java.util.List;

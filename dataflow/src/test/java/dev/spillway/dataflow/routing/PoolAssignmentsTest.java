@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.log.state.InputChunk;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -4,6 +4,8 @@ import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.codec.WireReader;
+import dev.spillway.dataflow.routing.task.Job;
+import dev.spillway.dataflow.routing.task.JobListener;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputBatch;
 import dev.spillway.log.state.InputChunk;

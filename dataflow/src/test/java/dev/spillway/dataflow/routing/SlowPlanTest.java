@@ -7,6 +7,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;

@@ -3,6 +3,7 @@ package dev.spillway.dataflow.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.routing.FakeExecutor.Poison;
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.Command;
 import dev.spillway.log.state.Stall;

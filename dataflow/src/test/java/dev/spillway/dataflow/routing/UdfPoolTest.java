@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;

@@ -1,6 +1,6 @@
 package dev.spillway.server.catalog;
 
-import dev.spillway.dataflow.routing.UdfPool;
+import dev.spillway.dataflow.routing.task.UdfPool;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.PatternSize;

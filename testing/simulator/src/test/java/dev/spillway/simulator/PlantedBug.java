@@ -30,14 +30,14 @@ enum PlantedBug {
 
   /** The router takes the partials of both attempts at a hedged task. */
   PARTIAL_ACCEPTED_TWICE(
-      "dataflow.routing.TaskTracker",
+      "dataflow.routing.task.TaskTracker",
       "cover",
       appendToCall("remove", code -> code.pop().iconst_1()),
       "ExactResults"),
 
   /** An owner merges a contribution that it already has. */
   CONTRIBUTION_ACCEPTED_TWICE(
-      "dataflow.merge.CoverLedger",
+      "dataflow.merge.SourceTracker",
       "isMissing",
       prepend(code -> code.iconst_1().ireturn()),
       "records, but its manifest has"),

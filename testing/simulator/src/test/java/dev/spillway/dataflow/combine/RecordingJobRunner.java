@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.combine;
 
-import dev.spillway.dataflow.routing.Job;
-import dev.spillway.dataflow.routing.JobListener;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.dataflow.routing.task.Job;
+import dev.spillway.dataflow.routing.task.JobListener;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.InputChunk;
 import java.util.ArrayList;

@@ -1,0 +1,158 @@
+package dev.spillway.dataflow.routing.task;
+
+import dev.spillway.dataflow.runtime.Nanos;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.Stall;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The plans that are deployed or still have jobs on this node. */
+public final class PlanRegistry {
+
+  private final Map<TablePlan, RoutedPlan> plans = new LinkedHashMap<>();
+  public final ClusterDemand clusterDemand = new ClusterDemand();
+  private int lastPlanId;
+
+  public static List<TablePlan> getTablePlans(Catalog catalog) {
+    return catalog.tables().stream()
+        .flatMap(table -> UdfPool.splitPlan(catalog.getTablePlan(table)).stream())
+        .toList();
+  }
+
+  public RoutedPlan register(TablePlan plan) {
+    RoutedPlan routed = plans.get(plan);
+    if (routed == null) {
+      routed = new RoutedPlan(++lastPlanId, plan);
+      // UDFs dominate the cost, so another subset of the table's views is the best first estimate.
+      for (RoutedPlan other : plans.values()) {
+        if (other.getTableId() == routed.getTableId()
+            && other.isMeasured()
+            && other.plan.callsUdf() == plan.callsUdf()) {
+          routed.recordWarmUp((long) other.getNanosPerRecord());
+        }
+      }
+      plans.put(plan, routed);
+    }
+    return routed;
+  }
+
+  /** Returns whether a worker should load {@code plan}: it has input here or may get some soon. */
+  public boolean isInUse(RoutedPlan plan) {
+    return plan.hasInput() || (plan.isDeployed && clusterDemand.hasInput(plan.getTableId()));
+  }
+
+  /** The plans of one table call the same UDFs, so a failure of one applies to all. */
+  public boolean isWarmUpSafe(RoutedPlan plan) {
+    return plan.callsUdf
+        ? plans.values().stream()
+            .filter(other -> other.getTableId() == plan.getTableId())
+            .allMatch(RoutedPlan::isWarmUpSafe)
+        : plan.isWarmUpSafe();
+  }
+
+  public Collection<RoutedPlan> getPlans() {
+    return plans.values();
+  }
+
+  /** Registers the plans of {@code catalog}, so that resident executors load them before input. */
+  public void deploy(Catalog catalog) {
+    plans.values().forEach(plan -> plan.isDeployed = false);
+    getTablePlans(catalog).forEach(plan -> register(plan).isDeployed = true);
+  }
+
+  /** Ages the input counts, and passes each plan that is no longer needed to the listener. */
+  public void advance(long elapsedNanos, Consumer<RoutedPlan> removalListener) {
+    double decay = Nanos.getDecay(elapsedNanos, RoutedPlan.INPUT_MEMORY_SECONDS);
+    clusterDemand.decay(decay);
+    for (var iterator = plans.values().iterator(); iterator.hasNext(); ) {
+      RoutedPlan plan = iterator.next();
+      plan.advance(elapsedNanos, decay);
+      if (!plan.isDeployed && plan.openJobCount == 0 && !plan.hasInput()) {
+        iterator.remove();
+        removalListener.accept(plan);
+      }
+    }
+  }
+
+  /** Returns the cost of a record in the cluster's mix of tables, or 0 without input. */
+  public double getMeanNanosPerRecord() {
+    Map<Integer, Double> nanosByTableId = getNanosPerRecordByTableId();
+    return clusterDemand.computeMean(tableId -> nanosByTableId.getOrDefault(tableId, 0.0));
+  }
+
+  /** Takes the costliest plan in use, because a table's plans may each cover some of its views. */
+  private Map<Integer, Double> getNanosPerRecordByTableId() {
+    Map<Integer, Double> nanosByTableId = new HashMap<>();
+    plans.values().stream()
+        .filter(RoutedPlan::hasInput)
+        .forEach(
+            plan ->
+                nanosByTableId.merge(
+                    plan.getTableId(), plan.isBlocked() ? 0 : plan.getNanosPerRecord(), Math::max));
+    plans.values().stream()
+        .filter(plan -> plan.isDeployed)
+        .forEach(plan -> nanosByTableId.putIfAbsent(plan.getTableId(), plan.getNanosPerRecord()));
+    return nanosByTableId;
+  }
+
+  /** Returns, by table id, the time that one more record takes on {@code coreCount} cores. */
+  public Map<Integer, Double> estimateMillisPerRecord(double coreCount) {
+    Map<Integer, Double> millisByTableId = getNanosPerRecordByTableId();
+    millisByTableId.replaceAll((_, nanos) -> nanos / coreCount / Nanos.MILLISECOND);
+    return millisByTableId;
+  }
+
+  public boolean isSlow(TablePlan plan) {
+    RoutedPlan routed = plans.get(plan);
+    return routed != null && routed.isSlow();
+  }
+
+  /** Returns 0 for a plan that has no measurement. */
+  public double getNanosPerRecord(TablePlan plan) {
+    RoutedPlan routed = plans.get(plan);
+    return routed == null || !routed.isMeasured() ? 0 : routed.getNanosPerRecord();
+  }
+
+  /**
+   * Returns the time until each table's backlog is computed on {@code coreCount} cores. With fair
+   * sharing, another table delays it by no more than its own backlog.
+   */
+  public Map<Integer, Long> estimateBacklogMillisByTableId(double coreCount) {
+    Map<Integer, Long> nanosByTableId = new HashMap<>();
+    for (RoutedPlan plan : plans.values()) {
+      nanosByTableId.merge(
+          plan.getTableId(), plan.estimateNanos(plan.getActiveBacklogCount()), Long::sum);
+    }
+    Map<Integer, Long> millisByTableId = new HashMap<>();
+    nanosByTableId.forEach(
+        (tableId, ownNanos) -> {
+          long nanos = 0;
+          for (long otherNanos : nanosByTableId.values()) {
+            nanos += Math.min(ownNanos, otherNanos);
+          }
+          millisByTableId.put(tableId, (long) (nanos / coreCount / Nanos.MILLISECOND));
+        });
+    return millisByTableId;
+  }
+
+  public long getBacklogNanos() {
+    long nanos = 0;
+    for (RoutedPlan plan : plans.values()) {
+      nanos += plan.estimateNanos(plan.getActiveBacklogCount());
+    }
+    return nanos;
+  }
+
+  public long getBacklogRecordCount() {
+    return plans.values().stream().mapToLong(plan -> plan.backlogRecordCount).sum();
+  }
+
+  public List<Stall> listStalls() {
+    return plans.values().stream().flatMap(plan -> plan.findStallReport().stream()).toList();
+  }
+}
