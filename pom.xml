@@ -32,6 +32,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</test.jvm.options>
     <argLine>${test.jvm.options}</argLine>
+    <!-- The modules are tested in dependency order, so each has to use several cores. -->
+    <forkCount>0.125C</forkCount>
     <!-- -Dtest names tests of one module, so the other modules match none. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/generated-.*</errorprone.options>
