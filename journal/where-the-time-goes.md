@@ -233,3 +233,9 @@ One run each, on other clusters unless the row says so. The other journal files 
 - A long `log.node-timeout-ms` does not turn the moves off: two starved nodes still lost most of their work.
 - The p99 at normal load seemed to have regressed. Much of that was the events of the last normal second, whose window is the burst's first.
 - We expected one JVM per host to shorten the onset by itself. It gained nothing until the saturated routers fed their ready workers.
+
+## Fifth question for separate machines
+
+1. Where do a result's copies, commit and delivery lose their 45 ms, when the round trip is 2 ms and a sync takes under 1? Loopback has neither the tunnel nor a congestion control that paces.
+2. What does a node of 4 cores spend on `sellers` near its capacity? One machine gives a node one core and a fifth of that rate.
+3. Do the changes that follow hold the main job's limits: in three bursts beside 0.6.0, after a step and faults, and for 300 s?
