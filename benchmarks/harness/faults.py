@@ -22,12 +22,15 @@ RESTART_TIMEOUT_SECONDS = 180
 # A fault's function is called this early, to find its processes.
 PREPARATION_SECONDS = 0.4
 
+# A zone is resolved earlier, because a machine that is late would outlive its zone.
+ZONE_PREPARATION_SECONDS = 1.4
+
 # The default value of each kind, or None if it takes no value.
-NODE_FAULTS = {"stall": 5, "half-cpu": 15, "kill": None, "terminate": None}
+NODE_FAULTS = {"stall": 5, "half-cpu": 15, "kill": None, "terminate": None, "kill-zone": None}
 CLUSTER_FAULTS = {"kill-workers": 1, "kill-nodes": None, "rolling-restart": None}
 HELP = """at the first window end after SECOND of the run; repeatable, or separated by commas.
 FAULT is stall:NODE[:SECONDS] (default: 5), half-cpu:NODE[:SECONDS] (default: 15), kill:NODE,
-terminate:NODE, kill-workers[:SHARE], kill-nodes or rolling-restart. NODE is leader, follower or an
+terminate:NODE, kill-zone:NODE, kill-workers[:SHARE], kill-nodes or rolling-restart. NODE is leader, follower or an
 index; each fault picks another follower"""
 
 _pause_lock = threading.Lock()
@@ -52,6 +55,21 @@ def add_fault_option(parser):
     parser.add_argument(
         "--fault", type=_parse_faults, action="extend", default=[], metavar="SECOND:FAULT", help=HELP
     )
+
+
+def add_zone_option(parser):
+    description = "assigns the nodes, and the workers' hosts, to N zones in turn"
+    parser.add_argument("--zones", type=int, default=0, metavar="N", help=description)
+
+
+def check_zone_faults(parser, options):
+    if options.zones < 1 and any(fault.kind == "kill-zone" for fault in options.fault):
+        parser.error("the fault kill-zone needs --zones")
+
+
+def create_fault_arguments(faults):
+    """Returns the arguments with which `spillway load` reports the time before the first fault separately."""
+    return ["--fault-second", min(fault.second for fault in faults)] if faults else []
 
 
 def _parse_faults(text):
@@ -85,7 +103,8 @@ def schedule_faults(faults, cluster, start_epoch_seconds):
     for number, fault in enumerate(faults):
         epoch_seconds = fault.compute_epoch_seconds(start_epoch_seconds)
         injection = _Injection(fault, number, cluster, epoch_seconds)
-        injections.append((epoch_seconds - PREPARATION_SECONDS, injection.run))
+        preparation_seconds = ZONE_PREPARATION_SECONDS if fault.kind == "kill-zone" else PREPARATION_SECONDS
+        injections.append((epoch_seconds - preparation_seconds, injection.run))
     return injections
 
 
@@ -99,6 +118,9 @@ class _Injection:
     def run(self):
         if self.fault.kind == "rolling-restart":
             self._restart_nodes()
+            return
+        if self.fault.kind == "kill-zone":
+            self._kill_zone()
             return
         pids = self._list_pids()
         if not pids:
@@ -131,10 +153,19 @@ class _Injection:
     def _resolve_node(self):
         if self.fault.node.isdigit():
             return int(self.fault.node)
-        leader = self.cluster.get_leader()
+        leader = self.cluster.get_leader(self.number)
         if self.fault.node == "leader":
             return leader
         return (leader + 1 + self.number % (self.cluster.node_count - 1)) % self.cluster.node_count
+
+    def _kill_zone(self):
+        zone_index = self._resolve_node() % self.cluster.zone_count
+        sleep_until(self.epoch_seconds - PREPARATION_SECONDS)
+        pids = self.cluster.disable_zone(zone_index)
+        sleep_until(self.epoch_seconds)
+        _send_signal(pids, signal.SIGKILL)
+        if pids:
+            print(f"fault at {time.time():.2f}: {self.fault.label} of zone-{zone_index}", file=sys.stderr)
 
     def _restart_nodes(self):
         """Terminates each node once the previous one is ready again."""

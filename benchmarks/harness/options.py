@@ -70,7 +70,7 @@ def parse_options(parser, system_share=SYSTEM_SHARE, node_share=NODE_SHARE_OF_SY
     return options, load_arguments
 
 
-def create_spillway(options, directory, load_arguments):
+def create_spillway(options, directory, load_arguments, zone_count=0):
     directory.mkdir(parents=True, exist_ok=True)
     if (directory / "data").exists():
         raise SystemExit(f"{directory / 'data'} exists; use an empty --output-directory")
@@ -79,7 +79,7 @@ def create_spillway(options, directory, load_arguments):
     script_file.write_text(create_script(options.workload, load_arguments))
     arguments += [argument for path in (script_file, *options.sql) for argument in ("--sql", path)]
     if options.max_workers is not None:
-        arguments += ["--max-workers", options.max_workers]
+        arguments += ["--set", f"router.max-workers={options.max_workers}"] if zone_count else ["--max-workers", options.max_workers]
     return SpillwayCluster(
         directory,
         options.workload,
@@ -88,4 +88,5 @@ def create_spillway(options, directory, load_arguments):
         options.worker_cpus,
         options.port_base,
         arguments,
+        zone_count,
     )

@@ -53,6 +53,10 @@ class ProcessTable:
     def find_children(self, pid):
         return [child for child, times in self._processes.items() if times.parent_pid == pid]
 
+    def list_tree_pids(self, pid):
+        """Returns a process and its descendants."""
+        return [pid, *(descendant for child in self.find_children(pid) for descendant in self.list_tree_pids(child))]
+
     def get_own_seconds(self, pid):
         return self._processes[pid].own_seconds if pid in self._processes else 0
 

@@ -19,6 +19,7 @@ SPILLWAY = HOME / "bin/spillway"
 UDF_JAR = Path(os.environ.get("SPILLWAY_LIB", HOME / "cli/target/lib")) / "examples/curio-udf.jar"
 PEER_DIRECTORY = HOME / "benchmarks/flink-peer"
 START_TIMEOUT_SECONDS = 180
+WORKERS_PER_CPU = 3
 MAX_LOAD_HEAP_MIB = 24 << 10
 SINGLE_VIEW_WORKLOADS = ("bestsellers", "seller_totals", "category_stats")
 SQL_FILES = {
@@ -48,7 +49,8 @@ def create_load_java_options():
     """Sizes the load's heap for its burst: a heap that grows stalls on its first touch of memory."""
     memory_mib = os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") >> 20
     max_mib = min(MAX_LOAD_HEAP_MIB, memory_mib * 3 // 4)
-    return f"-Xms{max_mib // 4}m -XX:SoftMaxHeapSize={max_mib // 5}m -Xmx{max_mib}m"
+    options = f"-Xms{max_mib // 4}m -XX:SoftMaxHeapSize={max_mib // 5}m -Xmx{max_mib}m"
+    return f"{options} {os.environ.get('LOAD_JAVA_OPTS', '')}"
 
 
 def build_peer():
@@ -70,7 +72,10 @@ def read_pid(path):
 
 @dataclass
 class SpillwayCluster:
-    """`spillway cluster start` on the ports from `port_base` to `port_base` + 299."""
+    """`spillway cluster start` on the ports from `port_base` to `port_base` + 299.
+
+    With zones, the cluster's own launcher starts no worker. Each zone has one with its share of `worker_cpus`.
+    """
 
     directory: Path
     workload: str
@@ -79,6 +84,8 @@ class SpillwayCluster:
     worker_cpus: list
     port_base: int
     cluster_arguments: list
+    zone_count: int = 0
+    _zone_launchers: list = field(default_factory=list)
     _executor_seconds: dict = field(default_factory=dict)
 
     def __enter__(self):
@@ -92,6 +99,8 @@ class SpillwayCluster:
         command += ["--node-cpus", format_cpu_list(self.node_cpus)]
         command += ["--worker-cpus", format_cpu_list(self.worker_cpus)]
         command += [f"--set={setting}" for setting in START_DELAY_SETTINGS]
+        if self.zone_count:
+            command += ["--zones", self.zone_count, "--set=launcher.max-workers=0"]
         log_file = self.directory / "cluster.log"
         with log_file.open("w") as log:
             self._process = subprocess.Popen(
@@ -99,6 +108,8 @@ class SpillwayCluster:
             )
         try:
             self._wait_until_ready(log_file)
+            for zone_index in range(self.zone_count):
+                self._zone_launchers.append(self._start_zone_launcher(zone_index))
         except BaseException:
             self.__exit__()
             raise
@@ -111,9 +122,27 @@ class SpillwayCluster:
                 raise SystemExit(f"the cluster did not start:\n{log_file.read_text()}")
             time.sleep(0.1)
 
+    def _start_zone_launcher(self, zone_index):
+        cpus = self.worker_cpus[zone_index :: self.zone_count] or self.worker_cpus
+        command = ["taskset", "-c", format_cpu_list(cpus), SPILLWAY, "launcher", "--max-workers", WORKERS_PER_CPU * len(cpus)]
+        command += ["--config", self.directory / "data/cluster.properties", f"--set=node.zone=zone-{zone_index}"]
+        command += [f"--set=workers.cache-dir={self.directory}/data/cache-zone-{zone_index}"]
+        with (self.directory / f"launcher-zone-{zone_index}.log").open("w") as log:
+            return subprocess.Popen(map(str, command), stdout=log, stderr=subprocess.STDOUT)
+
+    def disable_zone(self, zone_index):
+        """Ends all restarts for the rest of the run, and returns the processes of a zone."""
+        self._process.send_signal(signal.SIGSTOP)
+        pids = [pid for index in range(zone_index, self.node_count, self.zone_count) for pid in self.list_node_pids(index)]
+        table = ProcessTable()
+        return [member for pid in [*pids, self._zone_launchers[zone_index].pid] for member in table.list_tree_pids(pid)]
+
     def __exit__(self, *_):
-        self._process.terminate()
-        self._process.wait()
+        for process in [self._process, *self._zone_launchers]:
+            process.terminate()
+            process.send_signal(signal.SIGCONT)
+        for process in [self._process, *self._zone_launchers]:
+            process.wait()
         data_directory = self.directory / "data"
         for log_file in data_directory.glob("logs/*"):
             shutil.move(log_file, self.directory / log_file.name)
@@ -135,7 +164,7 @@ class SpillwayCluster:
 
     def measure_cpu_seconds(self, table):
         """Returns the CPU time so far by role. A killed node's executors keep their last value."""
-        total = table.sum_tree_seconds(self._process.pid)
+        total = sum(table.sum_tree_seconds(process.pid) for process in [self._process, *self._zone_launchers])
         workers = sum(map(table.sum_tree_seconds, self.list_launcher_pids()))
         executors = {
             pid: table.sum_tree_seconds(pid) - table.get_own_seconds(pid)
@@ -149,7 +178,7 @@ class SpillwayCluster:
         }
 
     def measure_resident_bytes(self, table):
-        return table.sum_tree_resident_bytes(self._process.pid)
+        return sum(table.sum_tree_resident_bytes(process.pid) for process in [self._process, *self._zone_launchers])
 
     def _read_pids(self, pattern):
         texts = (path.read_text() for path in (self.directory / "data").glob(pattern))
@@ -159,12 +188,13 @@ class SpillwayCluster:
         return self._read_pids(f"node-{index}/pid")
 
     def list_launcher_pids(self):
-        return self._read_pids("launcher/pid")
+        return self._read_pids("launcher/pid") + [launcher.pid for launcher in self._zone_launchers]
 
     def list_worker_pids(self):
-        return ProcessTable().find_children(read_pid(self.directory / "data/launcher/pid"))
+        table = ProcessTable()
+        return [pid for launcher_pid in self.list_launcher_pids() for pid in table.find_children(launcher_pid)]
 
-    def get_leader(self):
+    def get_leader(self, _fault_number=None):
         return json.loads(self._send_request("/v1/status"))["sequencer_leader"]
 
     def is_ready(self, index):

@@ -7,6 +7,7 @@ import re
 import time
 from collections import Counter
 from contextlib import contextmanager, suppress
+from itertools import accumulate
 from pathlib import Path
 
 from .threads import run_in_background
@@ -42,20 +43,25 @@ def record_usage(path, role):
         with run_in_background([sample_cpus, sample_counters]):
             yield
     finally:
-        samples["cpu"] = [{"time": seconds, **_parse_cpu_ticks(text)} for seconds, text in cpu_texts]
-        path.write_bytes(gzip.compress(json.dumps(samples).encode()))
+        # The differences within a column compress seven times as well as the samples.
+        columns = zip(*([round(seconds * 1000), *_parse_cpu_ticks(text)] for seconds, text in cpu_texts))
+        samples["cpu_differences"] = [[last - first for first, last in zip((0, *column), column)] for column in columns]
+        path.write_bytes(gzip.compress(json.dumps(samples, separators=(",", ":")).encode()))
 
 
 def read_usage(path):
-    return json.loads(gzip.decompress(path.read_bytes()))
+    samples = json.loads(gzip.decompress(path.read_bytes()))
+    samples["cpu"] = samples.get("cpu") or [
+        {"time": millis / 1000, "ticks": ticks[: len(CPU_STATES)], "steal_ticks_by_cpu": ticks[len(CPU_STATES) :]}
+        for millis, *ticks in zip(*map(accumulate, samples.pop("cpu_differences")))
+    ]
+    return samples
 
 
 def _parse_cpu_ticks(text):
+    """Returns the machine's ticks in each state, and then each CPU's steal ticks."""
     lines = [line.split()[1:] for line in text.splitlines()]
-    return {
-        "ticks": [int(ticks) for ticks in lines[0][: len(CPU_STATES)]],
-        "steal_ticks_by_cpu": [int(line[CPU_STATES.index("steal")]) for line in lines[1:]],
-    }
+    return [*map(int, lines[0][: len(CPU_STATES)]), *(int(line[CPU_STATES.index("steal")]) for line in lines[1:])]
 
 
 def _read_device_counters():
@@ -80,9 +86,12 @@ class _ThreadTimes:
                 self._read_process(pid)
         running, runnable = Counter(), Counter()
         for name, running_nanos, runnable_nanos in self._times_by_thread.values():
-            running[name] += running_nanos / 1e9
-            runnable[name] += runnable_nanos / 1e9
-        return {"running_seconds": running, "runnable_seconds": runnable}
+            running[name] += running_nanos
+            runnable[name] += runnable_nanos
+        return {
+            key: {name: round(nanos / 1e9, 2) for name, nanos in totals.items()}
+            for key, totals in (("running_seconds", running), ("runnable_seconds", runnable))
+        }
 
     def _read_process(self, pid):
         """Reads the names of only those threads that have run since the last call."""

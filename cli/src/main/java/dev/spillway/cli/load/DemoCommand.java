@@ -89,7 +89,8 @@ public final class DemoCommand implements Callable<Integer> {
       output.flush();
       FraudScorer scorer = FraudScorer.load(installation.getExampleUdfJar());
       RunOptions options =
-          new RunOptions(scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, null, "spillway demo");
+          new RunOptions(
+              scorer, RunOptions.DEFAULT.stallTimeout(), null, 1, null, null, "spillway demo");
       LoadReport report = LoadConsole.runLoad(spec, List.of(cluster.getTarget()), options, output);
       output.printf("%n%s%n", report);
       output.flush();

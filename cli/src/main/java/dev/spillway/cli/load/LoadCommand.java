@@ -72,6 +72,12 @@ public final class LoadCommand implements Callable<Integer> {
               + " the same suffix, and reports the worst (default: ${DEFAULT-VALUE}).")
   private int tableCount = 1;
 
+  @Option(
+      names = "--fault-second",
+      paramLabel = "SECOND",
+      description = "Also reports the delays before and after a fault that you inject then.")
+  private @Nullable Double faultSecond;
+
   @Option(names = "--report", paramLabel = "FILE", description = "Also writes the report as JSON.")
   private @Nullable Path reportFile;
 
@@ -147,6 +153,7 @@ public final class LoadCommand implements Callable<Integer> {
             null,
             consumersPerView,
             keyedOptions.toSpec(target),
+            faultSecond,
             "spillway " + arguments);
     try (ServerSocket listener = new ServerSocket()) {
       if (generatorCount > 0) {

@@ -10,22 +10,24 @@ import dev.spillway.testkit.generator.OraclePool;
 import dev.spillway.testkit.generator.SendSummary.WindowAcks;
 import dev.spillway.testkit.generator.Shard;
 import dev.spillway.testkit.generator.WindowTiming;
+import dev.spillway.testkit.oracle.SecondEvents;
 import dev.spillway.testkit.report.ClockOffsets;
 import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -81,12 +83,16 @@ final class Evaluation {
                     rangesByShard.stream().flatMap(ranges -> ranges.get(index).stream()).toList())
             .toList();
     rangesByWindow.forEach(oracle::addWindow);
-    for (int index = 0; index < windowStarts.size(); index++) {
-      List<Event> events =
-          generator.getSpec().workload().needsEvents()
-              ? listValidEvents(rangesByWindow.get(index), generator)
-              : List.of();
-      recordWindow(checker.checkWindow(windowStarts.get(index), oracle.takeNextTotals(), events));
+    Iterator<SecondEvents> seconds =
+        rangesByWindow.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    Runtime.getRuntime().availableProcessors(),
+                    (List<EventRange> ranges) -> collectEvents(ranges, generator)))
+            .iterator();
+    for (long windowStart : windowStarts) {
+      SecondEvents events = seconds.next();
+      recordWindow(checker.checkWindow(windowStart, oracle.takeNextTotals(), events));
     }
     if (!windowStarts.isEmpty()) {
       long startMillis = (clock.startEpochMicros() + offsets.computeTypicalMicros()) / 1000;
@@ -96,11 +102,12 @@ final class Evaluation {
     }
   }
 
-  private static List<Event> listValidEvents(List<EventRange> ranges, EventGenerator generator) {
-    return ranges.parallelStream()
-        .<Event>mapMulti((range, action) -> range.generateEvents(generator, action))
-        .filter(event -> !event.isBad())
-        .toList();
+  private static SecondEvents collectEvents(List<EventRange> ranges, EventGenerator generator) {
+    SecondEvents events = new SecondEvents();
+    if (generator.getSpec().workload().needsEvents()) {
+      ranges.forEach(range -> range.generateEvents(generator, events::addEvent));
+    }
+    return events;
   }
 
   private void recordWindow(CheckedWindow window) {

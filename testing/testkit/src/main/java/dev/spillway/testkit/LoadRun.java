@@ -21,6 +21,7 @@ import dev.spillway.testkit.generator.TrailerProducer;
 import dev.spillway.testkit.generator.UnsentRange;
 import dev.spillway.testkit.http.KeyedSubscriberSpec;
 import dev.spillway.testkit.http.KeyedSubscribers;
+import dev.spillway.testkit.oracle.FraudScorer;
 import dev.spillway.testkit.report.BurstAnalysis;
 import dev.spillway.testkit.report.ClusterMonitor;
 import dev.spillway.testkit.report.DelayBreakdown;
@@ -31,6 +32,7 @@ import dev.spillway.testkit.report.LoadReport;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.PhaseFigures;
 import dev.spillway.testkit.report.NodeTimeline;
+import dev.spillway.testkit.report.Phases;
 import dev.spillway.testkit.report.WindowTimelines;
 import dev.spillway.testkit.workload.EventGenerator;
 import dev.spillway.testkit.workload.LoadSpec;
@@ -259,7 +261,9 @@ public final class LoadRun implements Closeable {
     Map<String, Double> counters = monitor.readCounterIncreases();
     boolean isLate =
         !sent.windows().isEmpty() && findLastRowMicros(sent.windows().lastKey()).isEmpty();
-    try (OraclePool oracle = new OraclePool(spec, options.scorer(), options.stallTimeout())) {
+    // Remote generators score the events, because only this process can compare the rows.
+    FraudScorer scorer = options.remoteGenerators() == null ? options.scorer() : null;
+    try (OraclePool oracle = new OraclePool(spec, scorer, options.stallTimeout())) {
       if (options.remoteGenerators() != null) {
         oracle.acceptWorkers(options.remoteGenerators().listener());
       }
@@ -280,7 +284,7 @@ public final class LoadRun implements Closeable {
     Map<Violations.Kind, Long> violationCounts = violations.getCounts();
     boolean isExact = violationCounts.isEmpty();
     Map<Phase, PhaseFigures> phases =
-        isExact ? Figures.computePhases(spec.rates(), delaysBySecond, windows) : Map.of();
+        isExact ? Figures.computePhases(createPhases(), delaysBySecond, windows) : Map.of();
     List<NodeTimeline> nodeTimelines = monitor.getTimelines();
     WindowTimelines timelines = new WindowTimelines(nodeTimelines);
     List<IngestTotals> totals = computeIngestTotals(evaluation, phases, delaysBySecond.keySet());
@@ -314,21 +318,28 @@ public final class LoadRun implements Closeable {
             : KeyedFigures.compute(
                 keyedSubscribers.getLog(),
                 keyedSubscribers.getResumptionCount(),
-                spec.rates(),
+                createPhases(),
                 windows));
+  }
+
+  private Phases createPhases() {
+    return new Phases(spec.rates(), options.faultSecond());
   }
 
   /** Asks the shards also if there are no figures, because remote generators wait for the query. */
   private List<IngestTotals> computeIngestTotals(
       Evaluation evaluation, Map<Phase, PhaseFigures> phases, Set<Integer> seconds) {
-    Phase phase = Figures.selectMainPhase(phases);
+    Phase phase =
+        phases.containsKey(Phase.BURST_UNTIL_FAULT)
+            ? Phase.BURST_UNTIL_FAULT
+            : Figures.selectMainPhase(phases);
     PhaseFigures figures = phases.get(phase);
     if (figures == null) {
       return evaluation.computeIngestTotals(Set.of(), 0);
     }
     return evaluation.computeIngestTotals(
         seconds.stream()
-            .filter(second -> Figures.isInPhase(spec.rates(), phase, second))
+            .filter(second -> createPhases().contains(phase, second))
             .collect(Collectors.toSet()),
         // A histogram reports the highest value of a bucket, whose width is up to 0.1%.
         (long) (figures.delay().p99() * 999));

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param remoteGenerators the other generator processes, or null for none
  * @param consumersPerView how many consumers share the partitions of a topic
  * @param keyedSubscribers null for none
+ * @param faultSecond the report has phases before and after this time; null for none
  * @param command recorded in the report
  */
 public record RunOptions(
@@ -22,10 +23,11 @@ public record RunOptions(
     @Nullable RemoteGenerators remoteGenerators,
     int consumersPerView,
     @Nullable KeyedSubscriberSpec keyedSubscribers,
+    @Nullable Double faultSecond,
     String command) {
 
   public static final RunOptions DEFAULT =
-      new RunOptions(null, Duration.ofSeconds(60), null, 1, null, "");
+      new RunOptions(null, Duration.ofSeconds(60), null, 1, null, null, "");
 
   /**
    * Generator processes that join through {@code listener}. The process of the run then sends
@@ -42,19 +44,27 @@ public record RunOptions(
 
   public RunOptions withScorer(FraudScorer value) {
     return new RunOptions(
-        value, stallTimeout, remoteGenerators, consumersPerView, keyedSubscribers, command);
+        value,
+        stallTimeout,
+        remoteGenerators,
+        consumersPerView,
+        keyedSubscribers,
+        faultSecond,
+        command);
   }
 
   public RunOptions withStallTimeout(Duration value) {
     return new RunOptions(
-        scorer, value, remoteGenerators, consumersPerView, keyedSubscribers, command);
+        scorer, value, remoteGenerators, consumersPerView, keyedSubscribers, faultSecond, command);
   }
 
   public RunOptions withKeyedSubscribers(KeyedSubscriberSpec value) {
-    return new RunOptions(scorer, stallTimeout, remoteGenerators, consumersPerView, value, command);
+    return new RunOptions(
+        scorer, stallTimeout, remoteGenerators, consumersPerView, value, faultSecond, command);
   }
 
   public RunOptions withRemoteGenerators(RemoteGenerators value) {
-    return new RunOptions(scorer, stallTimeout, value, consumersPerView, keyedSubscribers, command);
+    return new RunOptions(
+        scorer, stallTimeout, value, consumersPerView, keyedSubscribers, faultSecond, command);
   }
 }

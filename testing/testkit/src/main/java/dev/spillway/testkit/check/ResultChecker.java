@@ -6,9 +6,9 @@ import dev.spillway.testkit.check.ReceiptLog.Receipt;
 import dev.spillway.testkit.context.Target;
 import dev.spillway.testkit.oracle.JoinedTables;
 import dev.spillway.testkit.oracle.Row;
+import dev.spillway.testkit.oracle.SecondEvents;
 import dev.spillway.testkit.oracle.ViewOracle;
 import dev.spillway.testkit.oracle.WindowTotals;
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ExtraView;
 import dev.spillway.testkit.workload.View;
 import dev.spillway.testkit.workload.Windows;
@@ -152,7 +152,7 @@ public final class ResultChecker {
    * @param totals the totals of this second's events
    * @param events this second's valid events, if a view {@link View#needsEvents}
    */
-  public CheckedWindow checkWindow(long windowStart, WindowTotals totals, List<Event> events)
+  public CheckedWindow checkWindow(long windowStart, WindowTotals totals, SecondEvents events)
       throws InterruptedException {
     countsBySecondStart.put(
         windowStart,
@@ -180,8 +180,9 @@ public final class ResultChecker {
             expectedWindows.stream().mapToLong(expected -> expected.rows().size()).sum(),
             findLastRowMicros(windowStart),
             deliveries);
+    expectedWindows.parallelStream()
+        .forEach(expected -> expected.log().compareWindow(expected.stepStart(), expected.rows()));
     for (ExpectedWindow expected : expectedWindows) {
-      expected.log().compareWindow(expected.stepStart(), expected.rows());
       compareKeyedLogs(expected);
       if (!isPeer) {
         receipts.compareWindow(expected.log().getView(), expected.stepStart(), expected.receipt());
@@ -217,7 +218,7 @@ public final class ResultChecker {
 
   /** Adds a second to the view's oracle, and returns the window that ends with it, if any. */
   private Optional<ExpectedWindow> addSecond(
-      ViewLog log, long secondEnd, WindowTotals second, List<Event> events) {
+      ViewLog log, long secondEnd, WindowTotals second, SecondEvents events) {
     View view = log.getView();
     ViewOracle oracle = oraclesByView.get(view);
     if (oracle != null) {

@@ -19,7 +19,7 @@ import java.net.Socket;
  * addresses, credentials, paths or code.
  */
 final class ShardChannel implements Closeable {
-  private static final int MAGIC_AND_VERSION = 0x53504c05;
+  private static final int MAGIC_AND_VERSION = 0x53504c06;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final int BUFFER_BYTES = 1 << 17;

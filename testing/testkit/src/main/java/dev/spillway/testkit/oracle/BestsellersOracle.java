@@ -1,6 +1,5 @@
 package dev.spillway.testkit.oracle;
 
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ProductChanges;
 import dev.spillway.testkit.workload.TableChanges;
 import dev.spillway.testkit.workload.View;
@@ -19,9 +18,16 @@ final class BestsellersOracle implements ViewOracle {
   }
 
   @Override
-  public List<Row> addSecond(long secondEnd, List<Event> events) {
+  public List<Row> addSecond(long secondEnd, SecondEvents events) {
     Multiset added = new Multiset();
-    events.forEach(event -> added.addValue(event.productId(), 1));
+    KeyedTotals products = events.products;
+    products
+        .streamIndexes()
+        .forEach(
+            index ->
+                added.addValue(
+                    (int) products.getKey(index),
+                    (int) products.getTotal(index, SecondEvents.EVENTS)));
     productIds.addAll(added, 1);
     seconds.addSecond(added).ifPresent(expired -> productIds.addAll(expired, -1));
     return Ranking.selectTop(TOP_COUNT, productIds.streamRows()).stream()

@@ -1,16 +1,14 @@
 package dev.spillway.testkit.oracle;
 
 import dev.spillway.testkit.workload.BlocklistChanges;
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.TableChanges;
 import java.util.List;
 
 /** A row for each purchase of a blocked viewer. */
 record BlockedPurchasesOracle(JoinedTables tables) implements ViewOracle {
   @Override
-  public List<Row> addSecond(long secondEnd, List<Event> events) {
-    return events.stream()
-        .filter(event -> event.type() == Event.Type.PURCHASE)
+  public List<Row> addSecond(long secondEnd, SecondEvents events) {
+    return events.purchases.stream()
         .map(
             event ->
                 new Row(

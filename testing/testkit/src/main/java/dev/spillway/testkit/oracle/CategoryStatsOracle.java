@@ -1,6 +1,5 @@
 package dev.spillway.testkit.oracle;
 
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ProductChanges;
 import dev.spillway.testkit.workload.TableChanges;
 import java.util.List;
@@ -12,17 +11,19 @@ record CategoryStatsOracle(JoinedTables tables) implements ViewOracle {
   private static final int COLUMN_COUNT = 2;
 
   @Override
-  public List<Row> addSecond(long secondEnd, List<Event> events) {
+  public List<Row> addSecond(long secondEnd, SecondEvents events) {
     KeyedTotals categories = new KeyedTotals(COLUMN_COUNT);
-    for (Event event : events) {
-      int productId = event.productId();
+    KeyedTotals products = events.products;
+    for (int productIndex : products.streamIndexes().toArray()) {
+      long productId = products.getKey(productIndex);
       long revision = tables.getRevision(ProductChanges.TABLE_NAME, productId);
       boolean hasRow = revision != TableChanges.DELETED;
       int index =
           categories.addKey(hasRow ? ProductChanges.getCategory(productId, revision) : Row.NULL);
-      categories.addValue(index, EVENTS, 1);
+      categories.addValue(index, EVENTS, products.getTotal(productIndex, SecondEvents.EVENTS));
       long rate = hasRow ? ProductChanges.getCommissionPerMille(productId, revision) : 0;
-      categories.addValue(index, COMMISSION, event.amountCents() * rate);
+      categories.addValue(
+          index, COMMISSION, products.getTotal(productIndex, SecondEvents.AMOUNT) * rate);
     }
     return categories
         .streamIndexes()

@@ -16,12 +16,12 @@ final class SellerTotalsOracle implements ViewOracle {
   private KeyedTotals sellers = new KeyedTotals(COLUMN_COUNT);
 
   @Override
-  public List<Row> addSecond(long secondEnd, List<Event> events) {
+  public List<Row> addSecond(long secondEnd, SecondEvents events) {
     if (View.SELLER_TOTALS.windows().computeStart(secondEnd) == secondEnd - View.WINDOW_MILLIS) {
       sellerViewerPairs.release();
       sellers = new KeyedTotals(COLUMN_COUNT);
     }
-    events.stream().filter(event -> event.type() == Event.Type.PURCHASE).forEach(this::addPurchase);
+    events.purchases.forEach(this::addPurchase);
     return sellers
         .streamIndexes()
         .mapToObj(

@@ -1,77 +1,93 @@
 package dev.spillway.testkit.oracle;
 
-import com.carrotsearch.hppc.IntArrayList;
 import dev.spillway.testkit.workload.Column;
 import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.View;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Each show's exact number of viewers and 95th percentile of dwell times in the window. */
 final class ShowAudienceOracle implements ViewOracle {
   private static final double FRACTION = 0.95;
 
-  /** The audience of the show whose id is the index plus 1. */
-  private final List<Audience> audiences =
-      IntStream.rangeClosed(1, Event.SHOW_COUNT).mapToObj(Audience::new).toList();
+  private final List<ViewerShard> shards =
+      Stream.generate(ViewerShard::new).limit(SecondEvents.VIEWER_SHARD_COUNT).toList();
+
+  /** The dwell times of the show whose id is the index plus 1. */
+  private final List<DwellTimes> shows =
+      Stream.generate(DwellTimes::new).limit(Event.SHOW_COUNT).toList();
 
   @Override
-  public List<Row> addSecond(long secondEnd, List<Event> events) {
-    events.forEach(event -> audiences.get(Event.getShowId(event.productId()) - 1).addEvent(event));
-    audiences.parallelStream().forEach(Audience::endSecond);
-    return audiences.parallelStream().filter(Audience::hasEvents).map(Audience::createRow).toList();
+  public List<Row> addSecond(long secondEnd, SecondEvents events) {
+    IntStream.range(0, shards.size())
+        .parallel()
+        .forEach(index -> shards.get(index).addSecond(events.viewingsByShard.get(index).toArray()));
+    IntStream.range(0, shows.size())
+        .parallel()
+        .forEach(
+            index -> shows.get(index).addSecond(events.dwellMillisByShow.get(index).toArray()));
+    return IntStream.range(0, shows.size())
+        .parallel()
+        .filter(index -> countViewers(index) > 0)
+        .mapToObj(
+            index ->
+                new Row(index + 1, countViewers(index), shows.get(index).computePercentile(), 0))
+        .toList();
   }
 
-  private static final class Audience {
+  private int countViewers(int showIndex) {
+    return shards.stream().mapToInt(shard -> shard.viewerCountsByShow[showIndex]).sum();
+  }
+
+  private static final class ViewerShard {
+    private final SlidingSeconds<int[]> seconds = new SlidingSeconds<>(View.SHOW_AUDIENCE);
+    private final Multiset viewings = new Multiset();
+    private final int[] viewerCountsByShow = new int[Event.SHOW_COUNT];
+
+    void addSecond(int[] added) {
+      countViewings(added, 1);
+      seconds.addSecond(added).ifPresent(expired -> countViewings(expired, -1));
+    }
+
+    private void countViewings(int[] values, int count) {
+      for (int viewing : values) {
+        int previousCount = viewings.countDistinctValues();
+        viewings.addValue(viewing, count);
+        viewerCountsByShow[SecondEvents.getShowIndex(viewing)] +=
+            viewings.countDistinctValues() - previousCount;
+      }
+    }
+  }
+
+  private static final class DwellTimes {
     private static final int BLOCK_LENGTH = 256;
 
-    private final int showId;
-
-    /** Each array has the viewer id and the dwell time of one event after another. */
-    private final SlidingSeconds<int[]> seconds = new SlidingSeconds<>(View.SHOW_AUDIENCE);
-
-    private final IntArrayList currentSecond = new IntArrayList();
-    private final Multiset viewerIds = new Multiset();
+    private final SlidingSeconds<short[]> seconds = new SlidingSeconds<>(View.SHOW_AUDIENCE);
     private final Multiset dwellTimes = new Multiset();
 
     /** The number of events in each range of {@link #BLOCK_LENGTH} dwell times. */
     private final int[] blockCounts = new int[Event.MAX_DWELL_MILLIS / BLOCK_LENGTH + 1];
 
-    Audience(int showId) {
-      this.showId = showId;
-    }
-
-    void addEvent(Event event) {
-      currentSecond.add(Math.toIntExact(event.viewerId()), event.dwellMillis());
-    }
-
-    void endSecond() {
-      int[] added = currentSecond.toArray();
-      currentSecond.release();
+    void addSecond(short[] added) {
       countEvents(added, 1);
       seconds.addSecond(added).ifPresent(expired -> countEvents(expired, -1));
     }
 
-    private void countEvents(int[] pairs, int count) {
-      for (int index = 0; index < pairs.length; index += 2) {
-        viewerIds.addValue(pairs[index], count);
-        dwellTimes.addValue(pairs[index + 1], count);
-        blockCounts[pairs[index + 1] / BLOCK_LENGTH] += count;
+    private void countEvents(short[] dwellMillis, int count) {
+      for (short millis : dwellMillis) {
+        dwellTimes.addValue(millis, count);
+        blockCounts[millis / BLOCK_LENGTH] += count;
       }
     }
 
-    boolean hasEvents() {
-      return viewerIds.countDistinctValues() > 0;
-    }
-
-    Row createRow() {
+    long computePercentile() {
       double rank = FRACTION * (Arrays.stream(blockCounts).sum() - 1);
       int lower = findDwellMillis((int) Math.floor(rank));
       int upper = findDwellMillis((int) Math.ceil(rank));
       double percentile = lower + (rank - Math.floor(rank)) * (upper - lower);
-      long scaledPercentile = Math.round(percentile * Math.pow(10, Column.PERCENTILE_SCALE));
-      return new Row(showId, viewerIds.countDistinctValues(), scaledPercentile, 0);
+      return Math.round(percentile * Math.pow(10, Column.PERCENTILE_SCALE));
     }
 
     /** Returns the dwell time at a zero-based rank in ascending order. */

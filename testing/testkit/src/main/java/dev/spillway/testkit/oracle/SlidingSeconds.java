@@ -4,7 +4,6 @@ import dev.spillway.testkit.workload.View;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** One value for each second of a view's current sliding window. */
 final class SlidingSeconds<T> {
@@ -19,9 +18,5 @@ final class SlidingSeconds<T> {
   Optional<T> addSecond(T value) {
     values.addLast(value);
     return values.size() > secondCount ? Optional.of(values.removeFirst()) : Optional.empty();
-  }
-
-  Stream<T> streamValues() {
-    return values.stream();
   }
 }

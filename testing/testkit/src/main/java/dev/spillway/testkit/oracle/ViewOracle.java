@@ -1,6 +1,5 @@
 package dev.spillway.testkit.oracle;
 
-import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.View;
 import java.util.List;
 
@@ -11,7 +10,7 @@ public interface ViewOracle {
    *
    * @return the exact rows of the window that ends at {@code secondEnd}
    */
-  List<Row> addSecond(long secondEnd, List<Event> events);
+  List<Row> addSecond(long secondEnd, SecondEvents events);
 
   /** The caller advances {@code tables} to each second before it adds that. */
   static ViewOracle create(View view, JoinedTables tables) {

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces the measurements of a run to the figures of a {@link LoadReport}. */
 public final class Figures {
-  private static final double ONSET_SECONDS = 10;
   private static final Pattern REFUSAL_SERIES =
       Pattern.compile(
           "spillway_kafka_produced_batches_total.*\"NOT_ENOUGH_REPLICAS\".*"
@@ -35,21 +34,19 @@ public final class Figures {
 
   /** Returns the figures of each phase that has events. */
   public static Map<Phase, PhaseFigures> computePhases(
-      RateProfile rates,
-      SortedMap<Integer, DelayHistograms> bySecond,
-      List<WindowFigures> windows) {
+      Phases runPhases, SortedMap<Integer, DelayHistograms> bySecond, List<WindowFigures> windows) {
     Map<Phase, PhaseFigures> phases = new EnumMap<>(Phase.class);
     for (Phase phase : Phase.values()) {
       DelayHistograms total = DelayHistograms.createEmpty();
       bySecond.forEach(
           (second, delays) -> {
-            if (isInPhase(rates, phase, second)) {
+            if (runPhases.contains(phase, second)) {
               total.addAll(delays);
             }
           });
       double worstWindowMillis =
           windows.stream()
-              .filter(window -> isInPhase(rates, phase, window.endSeconds() - 1))
+              .filter(window -> runPhases.contains(phase, window.endSeconds() - 1))
               .mapToDouble(WindowFigures::delayMillis)
               .max()
               .orElse(0);
@@ -61,26 +58,37 @@ public final class Figures {
                 computePercentiles(total.delay()),
                 computePercentiles(total.raw()),
                 computePercentiles(total.ack()),
-                worstWindowMillis));
+                worstWindowMillis,
+                computeViewDelays(total, windows)));
       }
     }
     return phases;
   }
 
+  /** Returns each view's delays, over the events in whose window the view has rows. */
+  private static Map<String, Percentiles> computeViewDelays(
+      DelayHistograms events, List<WindowFigures> windows) {
+    Map<String, Histogram> delaysByTopic = new TreeMap<>();
+    for (WindowFigures window : windows) {
+      window
+          .views()
+          .forEach(
+              (topic, delay) ->
+                  events.addViewDelays(
+                      WindowTimelines.getStartMillis(window),
+                      Math.round(delay.lastRowMillis() * 1e3),
+                      delaysByTopic.computeIfAbsent(topic, _ -> new Histogram(3))));
+    }
+    Map<String, Percentiles> percentilesByTopic = new TreeMap<>();
+    delaysByTopic.values().removeIf(delays -> delays.getTotalCount() == 0);
+    delaysByTopic.forEach(
+        (topic, delays) -> percentilesByTopic.put(topic, computePercentiles(delays)));
+    return percentilesByTopic;
+  }
+
   /** Returns the phase of the summary and the breakdown. */
   public static Phase selectMainPhase(Map<Phase, PhaseFigures> phases) {
     return phases.containsKey(Phase.BURST) ? Phase.BURST : Phase.ALL;
-  }
-
-  /** Classifies the second from {@code start}. One that overlaps a burst belongs to the burst. */
-  public static boolean isInPhase(RateProfile rates, Phase phase, double start) {
-    return start + 1 > rates.warmUpSeconds()
-        && switch (phase) {
-          case ALL -> true;
-          case NORMAL -> !overlapsBurst(rates, start, Double.POSITIVE_INFINITY);
-          case BURST -> overlapsBurst(rates, start, Double.POSITIVE_INFINITY);
-          case BURST_FIRST_10_S -> overlapsBurst(rates, start, ONSET_SECONDS);
-        };
   }
 
   static boolean overlapsBurst(RateProfile rates, double start, double maxBurstSeconds) {

@@ -5,7 +5,6 @@ import dev.spillway.testkit.report.LoadReport.Percentiles;
 import dev.spillway.testkit.report.LoadReport.Phase;
 import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
-import dev.spillway.testkit.workload.RateProfile;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -46,7 +45,7 @@ public record KeyedFigures(
   private record Receipts(long endMicros, long readerMicros, long[] receivedMicros) {}
 
   public static KeyedFigures compute(
-      KeyedLog log, long resumptionCount, RateProfile rates, List<WindowFigures> checkedWindows) {
+      KeyedLog log, long resumptionCount, Phases runPhases, List<WindowFigures> checkedWindows) {
     List<Receipts> windows = new ArrayList<>();
     for (WindowFigures window : checkedWindows) {
       ViewDelay reader = window.views().get(log.getTopic());
@@ -64,7 +63,7 @@ public record KeyedFigures(
       Histogram delays = new Histogram(3);
       Histogram added = new Histogram(3);
       for (Receipts window : windows) {
-        if (Figures.isInPhase(rates, phase, window.endMicros / 1e6 - 1)) {
+        if (runPhases.contains(phase, window.endMicros / 1e6 - 1)) {
           recordDelays(delays, window, window.endMicros);
           recordDelays(added, window, window.readerMicros);
         }
@@ -113,7 +112,7 @@ public record KeyedFigures(
                 String.format(
                     Locale.ROOT,
                     "%-18s %7.0f %7.0f %7.0f %15.0f %7.0f %7.0f",
-                    phase.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    phase.getLabel(),
                     figures.delay.p50(),
                     figures.delay.p99(),
                     figures.delay.max(),

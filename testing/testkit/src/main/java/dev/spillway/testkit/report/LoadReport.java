@@ -8,6 +8,7 @@ import dev.spillway.testkit.workload.LoadSpec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,15 @@ public record LoadReport(
     NORMAL,
     BURST,
     BURST_FIRST_10_S,
-    ALL
+    /** Only in a run with a fault. */
+    BURST_UNTIL_FAULT,
+    /** From the first fault's window to the end of the run. */
+    AFTER_FAULT,
+    ALL;
+
+    String getLabel() {
+      return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
   }
 
   /** What was compared with the oracle, and what differed. */
@@ -77,13 +86,15 @@ public record LoadReport(
    * The delays of one phase; see {@link dev.spillway.testkit.generator.DelayHistograms}.
    *
    * @param worstWindowMillis the longest time from the end of a window to its last row
+   * @param viewDelays by topic, the delay if only that view's last row is awaited
    */
   public record PhaseFigures(
       long eventCount,
       Percentiles delay,
       Percentiles rawDelay,
       Percentiles ackLatency,
-      double worstWindowMillis) {}
+      double worstWindowMillis,
+      Map<String, Percentiles> viewDelays) {}
 
   /**
    * What the cluster reported about itself. Metrics count from the end of the warm-up.

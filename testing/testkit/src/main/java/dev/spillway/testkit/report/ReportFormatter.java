@@ -34,6 +34,7 @@ final class ReportFormatter {
     formatter.addWindows();
     formatter.addLateWindows();
     formatter.addPhases();
+    formatter.addViewDelays();
     if (report.breakdown() != null) {
       formatter.lines.addAll(BreakdownFormatter.formatLines(report.breakdown()));
     }
@@ -163,7 +164,7 @@ final class ReportFormatter {
             (phase, figures) ->
                 addLine(
                     "%-17s %,13d %7.0f %7.0f %7.0f %12.0f %8.0f %8.0f %8.0f",
-                    phase.name().toLowerCase(Locale.ROOT).replace('_', ' '),
+                    phase.getLabel(),
                     figures.eventCount(),
                     figures.delay().p50(),
                     figures.delay().p99(),
@@ -172,6 +173,27 @@ final class ReportFormatter {
                     figures.rawDelay().p99(),
                     figures.ackLatency().p50(),
                     figures.ackLatency().p99()));
+  }
+
+  private void addViewDelays() {
+    PhaseFigures all = report.phases().get(Phase.ALL);
+    if (all == null || all.viewDelays().size() < 2) {
+      return;
+    }
+    StringBuilder header = new StringBuilder();
+    report.phases().keySet().forEach(phase -> header.append(" %17s".formatted(phase.getLabel())));
+    addLine("%n%-24s%s", "p50, p99 by view (ms)", header);
+    for (String topic : all.viewDelays().keySet()) {
+      StringBuilder cells = new StringBuilder();
+      for (PhaseFigures figures : report.phases().values()) {
+        LoadReport.Percentiles delay = figures.viewDelays().get(topic);
+        cells.append(
+            delay == null
+                ? " ".repeat(18)
+                : String.format(Locale.ROOT, " %11.0f %5.0f", delay.p50(), delay.p99()));
+      }
+      addLine("%-24s%s", topic, cells);
+    }
   }
 
   private void addCosts() {
@@ -226,7 +248,7 @@ final class ReportFormatter {
     } else {
       addLine(
           "EXACT events=%d rows=%d phase=%s p50_ms=%.0f p99_ms=%.0f worst_window_ms=%.0f"
-              + " raw_p99_ms=%.0f%s%s",
+              + " raw_p99_ms=%.0f%s%s%s",
           check.eventCount(),
           check.rowCount(),
           phase.name().toLowerCase(Locale.ROOT),
@@ -235,8 +257,18 @@ final class ReportFormatter {
           figures.worstWindowMillis(),
           figures.rawDelay().p99(),
           report.cluster() == null ? "" : " peak_workers=" + report.cluster().peakWorkerCount(),
-          report.unsentCount() == 0 ? "" : " unsent=" + report.unsentCount());
+          report.unsentCount() == 0 ? "" : " unsent=" + report.unsentCount(),
+          formatFaultSummary());
     }
+  }
+
+  private String formatFaultSummary() {
+    PhaseFigures before = report.phases().get(Phase.BURST_UNTIL_FAULT);
+    PhaseFigures after = report.phases().get(Phase.AFTER_FAULT);
+    return (before == null ? "" : " p99_until_fault_ms=" + Math.round(before.delay().p99()))
+        + (after == null
+            ? ""
+            : " worst_window_after_fault_ms=" + Math.round(after.worstWindowMillis()));
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // Avoids a dependency for one annotation.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.testkit.check.Violations.Kind;
 import dev.spillway.testkit.context.Target;
+import dev.spillway.testkit.oracle.SecondEvents;
 import dev.spillway.testkit.oracle.WindowTotals;
 import dev.spillway.testkit.workload.Event;
 import dev.spillway.testkit.workload.ExtraView;
@@ -235,8 +236,8 @@ class ResultCheckerTest {
             addRecord(topic, 0, offset, rows.get(offset), offset);
           }
         });
-    checker.checkWindow(START, windows.get(0), List.of());
-    checker.checkWindow(START + 1000, windows.get(1), List.of());
+    checker.checkWindow(START, windows.get(0), new SecondEvents());
+    checker.checkWindow(START + 1000, windows.get(1), new SecondEvents());
     checker.checkRemainingRows(START, START + 1000);
     return violations.getCounts().keySet();
   }

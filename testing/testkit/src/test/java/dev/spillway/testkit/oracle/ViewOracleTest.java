@@ -111,7 +111,9 @@ class ViewOracleTest {
     List<Row> rows = List.of();
     for (int second = 1; second <= SECOND_COUNT; second++) {
       long end = START + 1000L * second;
-      rows = oracle.addSecond(end, EVENTS.subList((second - 1) * RATE, second * RATE));
+      SecondEvents events = new SecondEvents();
+      EVENTS.subList((second - 1) * RATE, second * RATE).forEach(events::addEvent);
+      rows = oracle.addSecond(end, events);
       if (second % COMPARISON_INTERVAL == 0) {
         int firstSecond = (int) Math.max(0, (view.windows().computeStart(end) - START) / 1000);
         Stream<Row> expected = query.apply(EVENTS.subList(firstSecond * RATE, second * RATE));

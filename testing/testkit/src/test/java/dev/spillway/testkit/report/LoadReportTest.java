@@ -9,7 +9,9 @@ import dev.spillway.testkit.generator.DelayHistograms;
 import dev.spillway.testkit.generator.WindowTiming;
 import dev.spillway.testkit.report.ClusterMonitor.ScrapeInterval;
 import dev.spillway.testkit.report.ClusterMonitor.StatusSample;
+import dev.spillway.testkit.report.LoadReport.Percentiles;
 import dev.spillway.testkit.report.LoadReport.Phase;
+import dev.spillway.testkit.report.LoadReport.ViewDelay;
 import dev.spillway.testkit.report.LoadReport.WindowFigures;
 import dev.spillway.testkit.workload.LoadSpec;
 import dev.spillway.testkit.workload.RateProfile;
@@ -42,6 +44,32 @@ class LoadReportTest {
     assertThat(report.phases().get(Phase.BURST).delay().p99())
         .isCloseTo(190, withinPercentage(0.2));
     assertThat(report.phases().get(Phase.BURST_FIRST_10_S).worstWindowMillis()).isEqualTo(140);
+  }
+
+  @Test
+  void countsTheEventsOfAFaultsWindowAfterTheFault() {
+    assertThat(report.phases().get(Phase.BURST_UNTIL_FAULT).eventCount()).isEqualTo(6);
+    assertThat(report.phases().get(Phase.AFTER_FAULT).eventCount()).isEqualTo(19);
+    assertThat(report.toString())
+        .endsWith(" p99_until_fault_ms=100 worst_window_after_fault_ms=290");
+  }
+
+  @Test
+  void addsEachViewsLastRowToTheTimeBeforeTheAcknowledgement() {
+    DelayHistograms delays = DelayHistograms.createEmpty();
+    delays.recordEvent(5_000_000, 5_030_000, new WindowTiming(5000, 6_000_000, 6_200_000));
+    Map<String, ViewDelay> views =
+        Map.of("early", new ViewDelay(10, 50), "late", new ViewDelay(10, 200));
+    WindowFigures window = new WindowFigures("1970-01-01T00:00:05Z", 6, 1, 2, 200, views);
+
+    Map<String, Percentiles> viewDelays =
+        Figures.computePhases(
+                new Phases(RATES, null), new TreeMap<>(Map.of(5, delays)), List.of(window))
+            .get(Phase.BURST)
+            .viewDelays();
+
+    assertThat(viewDelays.get("early").p99()).isCloseTo(80, withinPercentage(0.5));
+    assertThat(viewDelays.get("late").p99()).isCloseTo(230, withinPercentage(0.5));
   }
 
   @Test
@@ -168,7 +196,7 @@ class LoadReportTest {
         0,
         0,
         new ClockOffsets(0, 0, 0),
-        Figures.computePhases(RATES, delays, windows),
+        Figures.computePhases(new Phases(RATES, 12.0), delays, windows),
         Figures.computeCluster(RATES, samples, Map.of()),
         BurstAnalysis.computeFigures(RATES, windows, List.of()),
         DelayBreakdownTest.BREAKDOWN,
