@@ -1,5 +1,6 @@
 package dev.spillway.log;
 
+
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.backup.SnapshotExchange;
 import dev.spillway.log.config.LogConfig;
@@ -280,7 +281,7 @@ public final class ReplicatedLog {
     return new ResultSpace(
         config.reservedDiskBytes(),
         getState().getNodes().computeMajorityFreeDiskBytes(),
-        Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkTable.REPLICA_COUNT));
+        Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkDescriptor.REPLICA_COUNT));
   }
 
   /** Returns whether the free disk space is below what is reserved. */

@@ -90,7 +90,7 @@ final class ResultCommitter {
     }
     return slot.outcome.thenCompose(
         isAccepted ->
-            !isAccepted && durable.join().hasStaleReplica(state.get().getMembership())
+            !isAccepted && state.get().getMembership().hasStaleReplica(durable.join())
                 ? commit(chunk.getContent(), isSentToLeader, command)
                 : CompletableFuture.completedFuture(isAccepted));
   }

@@ -66,7 +66,7 @@ public final class AggregateBinder {
   }
 
   static boolean isAggregateCall(SqlCall call) {
-    return call.isA(MODIFIER_KINDS) || isAggregateName(ExpressionBinder.getName(call));
+    return call.isA(MODIFIER_KINDS) || isAggregateName(BuiltinFunctions.getName(call));
   }
 
   List<Aggregate> getAggregates() {
@@ -84,7 +84,7 @@ public final class AggregateBinder {
           call, "RESPECT NULLS is not supported; replace NULL in the argument with COALESCE");
     }
     call = call.getKind() == SqlKind.IGNORE_NULLS ? call.operand(0) : call;
-    String name = ExpressionBinder.getName(call);
+    String name = BuiltinFunctions.getName(call);
     if (!isAggregateName(name)) {
       throw new SqlException(
           call, node.getOperator().getName() + " needs an aggregate, but follows " + name);
@@ -133,7 +133,7 @@ public final class AggregateBinder {
       AggregateFunction function, SqlCall call, Expression filter) {
     BuiltinFunctions.checkArity(call, 1, BuiltinFunctions.UNBOUNDED);
     Arguments arguments =
-        recordBinder.bindArguments(ExpressionBinder.getName(call), call.getOperandList());
+        recordBinder.bindArguments(BuiltinFunctions.getName(call), call.getOperandList());
     List<Expression> values =
         IntStream.range(0, arguments.size()).mapToObj(arguments::getValue).toList();
     return addAggregate(

@@ -1,5 +1,17 @@
 package dev.spillway.sql;
 
+import java.util.Locale;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlTypeNameSpec;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
@@ -96,7 +108,7 @@ public final class BuiltinFunctions {
       throw new SqlException(
           call,
           "the argument count of %s is %d, expected %s"
-              .formatted(ExpressionBinder.getName(call), count, expected));
+              .formatted(getName(call), count, expected));
     }
   }
 
@@ -121,5 +133,9 @@ public final class BuiltinFunctions {
 
   void addAlias(String alias, String name) {
     builtins.put(alias, Objects.requireNonNull(builtins.get(name)));
+  }
+
+  static String getName(SqlCall call) {
+    return call.getOperator().getName().toUpperCase(Locale.ROOT);
   }
 }

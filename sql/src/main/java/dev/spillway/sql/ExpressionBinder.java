@@ -60,10 +60,6 @@ final class ExpressionBinder {
     this.rule = rule;
   }
 
-  static String getName(SqlCall call) {
-    return call.getOperator().getName().toUpperCase(Locale.ROOT);
-  }
-
   /** Returns a binder that tries {@code newRule} before the rules of this one. */
   ExpressionBinder withRule(ClauseRule newRule) {
     return new ExpressionBinder(
@@ -191,7 +187,7 @@ final class ExpressionBinder {
       left = link.operand(0);
     }
     terms.addFirst(left);
-    return bindArguments(getName(call), List.copyOf(terms)).getAll(DataType.BOOLEAN);
+    return bindArguments(BuiltinFunctions.getName(call), List.copyOf(terms)).getAll(DataType.BOOLEAN);
   }
 
   private Expression bindIn(SqlCall call) {
@@ -306,7 +302,7 @@ final class ExpressionBinder {
   boolean isAggregate(SqlNode node) {
     return node instanceof SqlCall call
         && AggregateBinder.isAggregateCall(call)
-        && catalog.findFunction(getName(call)).isEmpty();
+        && catalog.findFunction(BuiltinFunctions.getName(call)).isEmpty();
   }
 
   private Expression bindFunction(SqlCall call) {
@@ -315,7 +311,7 @@ final class ExpressionBinder {
           call,
           "an aggregate is allowed only in SELECT and HAVING of a query with GROUP BY, and not inside another aggregate");
     }
-    String name = getName(call);
+    String name = BuiltinFunctions.getName(call);
     if (call.getFunctionQuantifier() != null) {
       throw new SqlException(call, name + " does not take DISTINCT or ALL");
     }

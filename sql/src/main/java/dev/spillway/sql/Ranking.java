@@ -62,7 +62,7 @@ record Ranking(
   static RankFunction bindFunction(SqlCall over) {
     for (RankFunction function : RankFunction.values()) {
       if (over.operand(0) instanceof SqlCall call
-          && ExpressionBinder.getName(call).equals(function.name())) {
+          && BuiltinFunctions.getName(call).equals(function.name())) {
         BuiltinFunctions.checkArity(call, 0, 0);
         return function;
       }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record TimeUnitBinder(ExpressionBinder binder) {
   /** Returns null for any other call. */
   @Nullable Expression tryBindCall(SqlCall call) {
-    String name = ExpressionBinder.getName(call);
+    String name = BuiltinFunctions.getName(call);
     List<SqlNode> operands = call.getOperandList();
     if (name.equals("TIMESTAMPDIFF") && operands.size() == 3) {
       return subtractTimes(

@@ -77,7 +77,7 @@ final class WatermarkBinder {
           .map(millis -> millis - Literals.getIntervalMillis(call.operand(1)));
     }
     if (node instanceof SqlCall call
-        && ExpressionBinder.getName(call).equals("TIMESTAMPADD")
+        && BuiltinFunctions.getName(call).equals("TIMESTAMPADD")
         && call.operandCount() == 3
         && !IntervalUnit.of(call.operand(0)).isInMonths()
         && binder.bindValue(call.operand(1))

@@ -39,7 +39,7 @@ final class WindowBinder {
 
   /** Orders the positional or named operands of TUMBLE, HOP or CUMULATE. */
   static TableFunction parseTableFunction(SqlCall call) {
-    Window.Kind kind = getKind(call, ExpressionBinder.getName(call));
+    Window.Kind kind = getKind(call, BuiltinFunctions.getName(call));
     String stepName = getStepName(kind).toUpperCase(Locale.ROOT);
     List<String> parameters =
         List.of("DATA", "TIMECOL", stepName, "SIZE", "OFFSET").stream().distinct().toList();
@@ -68,7 +68,7 @@ final class WindowBinder {
         && step != null
         && size != null
         && operands.get("TIMECOL") instanceof SqlCall descriptor
-        && ExpressionBinder.getName(descriptor).equals("DESCRIPTOR")
+        && BuiltinFunctions.getName(descriptor).equals("DESCRIPTOR")
         && descriptor.operandCount() == 1) {
       return new TableFunction(
           input, new Operands(kind, descriptor.operand(0), step, size, operands.get("OFFSET")));
@@ -87,7 +87,7 @@ final class WindowBinder {
 
   /** Returns the value of a call such as HOP_END, or null for any other {@code node}. */
   static @Nullable Expression findWindowProperty(SqlNode node) {
-    return switch (node instanceof SqlCall call ? ExpressionBinder.getName(call) : "") {
+    return switch (node instanceof SqlCall call ? BuiltinFunctions.getName(call) : "") {
       case "TUMBLE_START", "HOP_START" -> Variable.WINDOW_START;
       case "TUMBLE_END", "HOP_END" -> Variable.WINDOW_END;
       case "TUMBLE_PROCTIME", "HOP_PROCTIME", "TUMBLE_ROWTIME", "HOP_ROWTIME" -> getWindowTime();
@@ -245,7 +245,7 @@ final class WindowBinder {
 
   /** The parser puts a dollar sign before the name of some window functions in GROUP BY. */
   private static String getFunctionName(SqlCall call) {
-    return ExpressionBinder.getName(call).replace("$", "");
+    return BuiltinFunctions.getName(call).replace("$", "");
   }
 
   private static Window.Kind getKind(SqlCall call, String name) {

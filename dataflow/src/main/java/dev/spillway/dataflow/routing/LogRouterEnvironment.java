@@ -89,7 +89,7 @@ record LogRouterEnvironment(ReplicatedLog log) implements RouterEnvironment {
   }
 
   @Override
-  public void proposePoisonMark(Command.Condemn mark) {
+  public void proposePoisonMark(Command.MarkPoisonRecord mark) {
     var _ = log.submit(mark);
   }
 }

@@ -41,7 +41,7 @@ final class FakeCluster implements RouterEnvironment {
       new TablePlan(new TableDefinition(2, "lookups", "", false, List.of(), List.of()), List.of());
 
   final NavigableMap<Long, Map<Integer, String>> poisonReasons = new TreeMap<>();
-  final List<Command.Condemn> proposedPoisonMarks = new ArrayList<>();
+  final List<Command.MarkPoisonRecord> proposedPoisonMarks = new ArrayList<>();
   boolean isCommittingPoisonMarks = true;
   long queuedRecordCount;
 
@@ -159,7 +159,7 @@ final class FakeCluster implements RouterEnvironment {
   }
 
   @Override
-  public void proposePoisonMark(Command.Condemn mark) {
+  public void proposePoisonMark(Command.MarkPoisonRecord mark) {
     proposedPoisonMarks.add(mark);
     if (isCommittingPoisonMarks) {
       time.schedule(

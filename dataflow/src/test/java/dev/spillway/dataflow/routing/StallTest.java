@@ -54,7 +54,7 @@ class StallTest {
     node.poisonByOffset.put(3_210L, cause);
     submitJob(5_000);
     node.time.runFor(120_000);
-    Command.Condemn mark = listStalls().getFirst().poisonMark().orElseThrow();
+    Command.MarkPoisonRecord mark = listStalls().getFirst().poisonMark().orElseThrow();
     assertThat(mark.offset()).isEqualTo(3_210);
     assertThat(mark.outputIds()).containsExactly(VIEW_ID);
     assertThat(node.cluster.proposedPoisonMarks).isEmpty();

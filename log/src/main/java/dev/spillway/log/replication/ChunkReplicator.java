@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkDescriptor;
@@ -107,7 +108,7 @@ public final class ChunkReplicator {
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
     int copyCount =
-        chunk.getSize() <= maxEagerCopyBytes ? ChunkTable.REPLICA_COUNT : getRequiredCopyCount();
+        chunk.getSize() <= maxEagerCopyBytes ? ChunkDescriptor.REPLICA_COUNT : getRequiredCopyCount();
     List<Integer> usualTargets = selectTargets(transfer, _ -> false, copyCount);
     for (int nodeId : selectTargets(transfer, monitor::isLate, copyCount)) {
       if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {

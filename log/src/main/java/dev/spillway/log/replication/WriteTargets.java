@@ -1,5 +1,7 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.state.ChunkDescriptor;
+
 import dev.spillway.log.state.ChunkTable;
 import dev.spillway.log.state.Member;
 import dev.spillway.log.state.PlacementPolicy;
@@ -77,15 +79,15 @@ record WriteTargets(
    */
   List<Integer> listReplicas(IntPredicate isLate, boolean isLastResort) {
     List<Integer> candidateIds = concat(storedIds, waitingIds);
-    if (storedIds.size() < ChunkTable.REPLICA_COUNT) {
+    if (storedIds.size() < ChunkDescriptor.REPLICA_COUNT) {
       candidateIds =
-          concat(candidateIds, selectNodeIds(isLate, ChunkTable.REPLICA_COUNT, isLastResort));
+          concat(candidateIds, selectNodeIds(isLate, ChunkDescriptor.REPLICA_COUNT, isLastResort));
     }
     return getPlacement()
         .selectReplicas(
             candidateIds,
             nodeId -> storedIds.contains(nodeId) ? 0 : isLate.test(nodeId) ? 2 : 1,
-            ChunkTable.REPLICA_COUNT);
+            ChunkDescriptor.REPLICA_COUNT);
   }
 
   /**

@@ -13,20 +13,8 @@ import java.util.List;
  */
 public record ChunkDescriptor(
     long chunkId, int length, int checksum, List<Integer> replicas, int lastIncarnation) {
-  /**
-   * Returns whether a replica has registered again or left since the replication began. Its sync
-   * may then be lost, and its repair has not seen this chunk, so the chunk must not commit.
-   */
-  public boolean hasStaleReplica(Membership membership) {
-    for (int nodeId : replicas) {
-      Member member = membership.findByNodeId(nodeId).orElse(null);
-      if (member == null || member.incarnation() > lastIncarnation) {
-        return true;
-      }
-    }
-    return false;
-  }
-
+  /** The number of nodes that should hold each chunk. */
+  public static final int REPLICA_COUNT = 3;
   static ChunkDescriptor readFrom(WireReader reader) {
     return new ChunkDescriptor(
         reader.readVarLong(),

@@ -18,8 +18,6 @@ import java.util.stream.Stream;
 
 /** The committed chunks that are still needed, oldest first. */
 public final class ChunkTable {
-  /** The number of nodes that should hold each chunk. */
-  public static final int REPLICA_COUNT = 3;
 
   /** An unavailable chunk counts as lost only after this long, since a read error may pass. */
   private static final long LOSS_TIMEOUT_MILLIS = 30_000;
@@ -286,7 +284,7 @@ public final class ChunkTable {
     for (Entry entry : entries.streamValues().toList()) {
       setReplicas(
           entry,
-          IntStream.range(index, index + Math.min(REPLICA_COUNT, nodeIds.size()))
+          IntStream.range(index, index + Math.min(ChunkDescriptor.REPLICA_COUNT, nodeIds.size()))
               .mapToObj(position -> nodeIds.get(position % nodeIds.size()))
               .toList());
       index++;

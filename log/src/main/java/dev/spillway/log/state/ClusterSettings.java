@@ -20,6 +20,9 @@ public record ClusterSettings(
   public static final long MIN_RETENTION_MILLIS = 1_000;
   public static final long MAX_RETENTION_MILLIS = Duration.ofDays(3650).toMillis();
 
+  /** The default {@code retentionBytes} of entry version 3, and of version 4 until a disk is known. */
+  static final long INITIAL_RETENTION_BYTES = 1L << 30;
+
   /**
    * Returns the defaults for a cluster that starts with {@code nodeCount} nodes. Where that is few
    * enough, a node has one partition for each other node, so that they share its load evenly if it
@@ -51,7 +54,7 @@ public record ClusterSettings(
     long retentionBytes = reader.readVarLong();
     // Version 3 stored its default as a size. A node that is configured with that size sets it
     // again.
-    boolean isDefault = reader.getVersion() == 3 && retentionBytes == RetentionBudget.INITIAL_BYTES;
+    boolean isDefault = reader.getVersion() == 3 && retentionBytes == INITIAL_RETENTION_BYTES;
     return new ClusterSettings(
         keyGroupCount,
         partitionCount,

@@ -116,7 +116,7 @@ public sealed interface Command {
    *
    * @param outputIds the views that skip the record, or {@code -tableId} for all of the table's
    */
-  record Condemn(int tableId, int partition, long offset, String reason, List<Integer> outputIds)
+  record MarkPoisonRecord(int tableId, int partition, long offset, String reason, List<Integer> outputIds)
       implements Command {}
 
   /**

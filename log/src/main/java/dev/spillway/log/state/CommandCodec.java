@@ -70,13 +70,13 @@ final class CommandCodec {
           writer.writeByte(9).writeVarLong(chunkId).writeVarInt(nodeId);
       case Command.UpdateCatalog update -> {
         update.change().writeTo(writer.writeByte(80).writeVarLong(update.expectedVersion()));
-        KeyValueStore.writeEntries(update.values(), writer);
+        FieldCodecs.writeEntries(update.values(), writer);
       }
       case Command.ApplyAtRevision(String subject, long revision, List<Command> commands) -> {
         writer.writeByte(81).writeString(subject).writeVarLong(revision);
         writer.writeList(commands, CommandCodec::write);
       }
-      case Command.Condemn(
+      case Command.MarkPoisonRecord(
               int tableId,
               int partition,
               long offset,
@@ -90,13 +90,13 @@ final class CommandCodec {
           chunk.writeTo(
               writer.writeByte(30).writeString(hash).writeVarInt(index).writeVarInt(count));
       case Command.PutValues(Map<String, String> values) ->
-          KeyValueStore.writeEntries(values, writer.writeByte(12));
+          FieldCodecs.writeEntries(values, writer.writeByte(12));
       case Command.PutValuesInEpoch(int epoch, Map<String, String> values) ->
-          KeyValueStore.writeEntries(values, writer.writeByte(60).writeVarInt(epoch));
+          FieldCodecs.writeEntries(values, writer.writeByte(60).writeVarInt(epoch));
       case Command.SetHeapSize(int nodeId, long byteCount) ->
           writer.writeByte(62).writeVarInt(nodeId).writeVarLong(byteCount);
       case Command.PutSystemValues(Map<String, String> values) ->
-          KeyValueStore.writeEntries(values, writer.writeByte(82));
+          FieldCodecs.writeEntries(values, writer.writeByte(82));
       case Command.RestoreWindowVersion(ViewDefinition view, long start, long inputEnd) -> {
         view.writeTo(writer.writeByte(83).writeByte(PlanEncoding.VERSION));
         writer.writeVarLong(start).writeVarLong(inputEnd);
@@ -118,7 +118,7 @@ final class CommandCodec {
       case Command.RenewBackup(long backupId) -> writer.writeByte(111).writeLong(backupId);
       case Command.EndBackup(long backupId) -> writer.writeByte(112).writeLong(backupId);
       case Command.ReportLoadedState report ->
-          StateHolders.writeRanges(
+          FieldCodecs.writeRanges(
               report.ranges(),
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.ReportEventTime(int tableId, long timeMillis) ->
@@ -203,11 +203,11 @@ final class CommandCodec {
           new Command.UpdateCatalog(
               reader.readVarLong(),
               CatalogChange.readFrom(reader),
-              KeyValueStore.readEntries(reader));
+              FieldCodecs.readEntries(reader));
       case 81 ->
           new Command.ApplyAtRevision(
               reader.readString(), reader.readVarLong(), reader.readList(CommandCodec::read));
-      case 82 -> new Command.PutSystemValues(KeyValueStore.readEntries(reader));
+      case 82 -> new Command.PutSystemValues(FieldCodecs.readEntries(reader));
       case 83 ->
           new Command.RestoreWindowVersion(
               PlanEncoding.readVersioned(reader, ViewDefinition::readFrom),
@@ -230,7 +230,7 @@ final class CommandCodec {
       case 11 -> {
         // Up to entry version 3, a mark applied to all views.
         int tableId = reader.readVarInt();
-        yield new Command.Condemn(
+        yield new Command.MarkPoisonRecord(
             tableId,
             reader.readVarInt(),
             reader.readVarLong(),
@@ -238,7 +238,7 @@ final class CommandCodec {
             List.of(-tableId));
       }
       case 50 ->
-          new Command.Condemn(
+          new Command.MarkPoisonRecord(
               reader.readVarInt(),
               reader.readVarInt(),
               reader.readVarLong(),
@@ -250,16 +250,16 @@ final class CommandCodec {
               reader.readVarInt(),
               reader.readVarInt(),
               ChunkDescriptor.readFrom(reader));
-      case 12 -> new Command.PutValues(KeyValueStore.readEntries(reader));
+      case 12 -> new Command.PutValues(FieldCodecs.readEntries(reader));
       case 60 ->
-          new Command.PutValuesInEpoch(reader.readVarInt(), KeyValueStore.readEntries(reader));
+          new Command.PutValuesInEpoch(reader.readVarInt(), FieldCodecs.readEntries(reader));
       case 62 -> new Command.SetHeapSize(reader.readVarInt(), reader.readVarLong());
       case 110 -> new Command.StartBackup(reader.readLong());
       case 111 -> new Command.RenewBackup(reader.readLong());
       case 112 -> new Command.EndBackup(reader.readLong());
       case 100 ->
           new Command.ReportLoadedState(
-              reader.readVarInt(), reader.readVarInt(), StateHolders.readRanges(reader));
+              reader.readVarInt(), reader.readVarInt(), FieldCodecs.readRanges(reader));
       case 104 -> new Command.ReportEventTime(reader.readVarInt(), reader.readVarLong());
       case 105 ->
           new Command.ReportSourceTimes(

@@ -63,12 +63,12 @@ public final class KeyGroupOwners {
    *
    * @throws IllegalStateException if no member is live, which a registered node never sees
    */
-  public Member getOwner(PendingStage stage, int group) {
+  public Member getOwner(OwnedStage stage, int group) {
     List<Member> holders = listHolders(stage, group);
     if (!holders.isEmpty()) {
       return holders.getFirst();
     }
-    int definitionId = stage.getInterval().outputId().definitionId();
+    int definitionId = stage.getDefinitionId();
     int rotation = definitionId - stage.getIndex();
     return switch (stage.getDefinition().getSpread()) {
       case BY_KEY -> getKeyGroupOwner(rotation, group);
@@ -82,7 +82,7 @@ public final class KeyGroupOwners {
    * preference. A slow node that has it comes before one that must load it. Returns none for a
    * stage without such state.
    */
-  public List<Member> listHolders(PendingStage stage, int group) {
+  public List<Member> listHolders(OwnedStage stage, int group) {
     StatePlacement placement = stage.findPlacement().orElse(null);
     if (placement == null) {
       return List.of();
@@ -90,7 +90,7 @@ public final class KeyGroupOwners {
     List<Integer> loaded = placement.holdersByGroup().get(group);
     return Stream.concat(
             loaded.stream().flatMap(id -> membership.findByIncarnation(id).stream()),
-            listAssignedHolders(stage.getInterval().outputId().definitionId(), group).stream())
+            listAssignedHolders(stage.getDefinitionId(), group).stream())
         .distinct()
         .sorted(
             Comparator.comparing(Member::isSilent)

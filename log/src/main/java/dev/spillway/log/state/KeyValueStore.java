@@ -53,20 +53,7 @@ public final class KeyValueStore {
   }
 
   void writeTo(WireWriter writer) {
-    writeEntries(entries, writer);
+    FieldCodecs.writeEntries(entries, writer);
   }
 
-  static void writeEntries(Map<String, String> values, WireWriter writer) {
-    writer.writeList(
-        new TreeMap<>(values).entrySet(),
-        (entry, target) -> target.writeString(entry.getKey()).writeString(entry.getValue()));
-  }
-
-  static Map<String, String> readEntries(WireReader reader) {
-    Map<String, String> values = new TreeMap<>();
-    for (int count = reader.readCount(); count > 0; count--) {
-      values.put(reader.readString(), reader.readString());
-    }
-    return values;
-  }
 }

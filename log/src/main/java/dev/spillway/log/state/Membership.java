@@ -102,7 +102,7 @@ public final class Membership {
 
   /** Returns the number of nodes that should hold each chunk. */
   public int getReplicaCount() {
-    return Math.min(ChunkTable.REPLICA_COUNT, getPermanentCount());
+    return Math.min(ChunkDescriptor.REPLICA_COUNT, getPermanentCount());
   }
 
   /** Returns whether {@code nodeId} is a member that is neither fenced nor silent. */
@@ -210,5 +210,19 @@ public final class Membership {
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(epoch).writeList(members, Member::writeTo);
+  }
+
+  /**
+   * Returns whether a replica of {@code chunk} has registered again or left since the replication began. Its sync
+   * may then be lost, and its repair has not seen this chunk, so the chunk must not commit.
+   */
+  public boolean hasStaleReplica(ChunkDescriptor chunk) {
+    for (int nodeId : chunk.replicas()) {
+      Member member = findByNodeId(nodeId).orElse(null);
+      if (member == null || member.incarnation() > chunk.lastIncarnation()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

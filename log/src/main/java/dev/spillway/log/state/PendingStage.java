@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** One {@link Stage} of one {@link PendingInterval}: its groups, and what each must cover. */
-public final class PendingStage {
+public final class PendingStage implements OwnedStage {
   private final PendingInterval interval;
   private final StageGraph graph;
   private final int index;
@@ -38,10 +38,17 @@ public final class PendingStage {
     return interval;
   }
 
+  @Override
+  public int getDefinitionId() {
+    return interval.outputId().definitionId();
+  }
+
+  @Override
   public int getIndex() {
     return index;
   }
 
+  @Override
   public Stage getDefinition() {
     return graph.stages().get(index);
   }
@@ -52,6 +59,7 @@ public final class PendingStage {
   }
 
   /** Returns the holders of the running state that its merges read or add to, if they do. */
+  @Override
   public Optional<StatePlacement> findPlacement() {
     return index == 0 ? interval.findPlacement() : Optional.empty();
   }
@@ -109,6 +117,7 @@ public final class PendingStage {
   }
 
   /** Returns the number under which {@code group} of a {@link Stage.Committing} stage commits. */
+  @Override
   public int getResultGroup(int group) {
     return firstResultGroup + group;
   }

@@ -102,7 +102,7 @@ public record PlacementReport(
                     .formatted(zone, survivorIds, membership.getDurableCopyCount()));
           }
           if (unzonedIds == null
-              && nodeIdsByZone.size() <= ChunkTable.REPLICA_COUNT
+              && nodeIdsByZone.size() <= ChunkDescriptor.REPLICA_COUNT
               && 2 * nodeIds.size() < maxZoneSize) {
             warnings.add(
                 "zone %s holds a copy of every chunk on only %d nodes, while the largest zone has %d"

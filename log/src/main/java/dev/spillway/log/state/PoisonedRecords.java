@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** Records that are known to crash or hang an executor. Tasks dead-letter them unevaluated. */
 public final class PoisonedRecords {
-  private record Mark(Command.Condemn record, long timeMillis) {}
+  private record Mark(Command.MarkPoisonRecord record, long timeMillis) {}
 
   private final Deque<Mark> marks = new ArrayDeque<>();
   private final Map<List<Integer>, NavigableMap<Long, Map<Integer, String>>> reasonsByPartition =
@@ -32,7 +32,7 @@ public final class PoisonedRecords {
         : Collections.unmodifiableNavigableMap(reasons);
   }
 
-  void add(Command.Condemn record, long timeMillis) {
+  void add(Command.MarkPoisonRecord record, long timeMillis) {
     NavigableMap<Long, Map<Integer, String>> reasons =
         reasonsByPartition.computeIfAbsent(getKey(record), _ -> new TreeMap<>());
     Map<Integer, String> reasonByOutputId =
@@ -46,7 +46,7 @@ public final class PoisonedRecords {
   /** Forgets the marks made before {@code timeMillis}, when no older input remains. */
   void removeBefore(long timeMillis) {
     while (!marks.isEmpty() && marks.getFirst().timeMillis() < timeMillis) {
-      Command.Condemn record = marks.removeFirst().record();
+      Command.MarkPoisonRecord record = marks.removeFirst().record();
       reasonsByPartition.computeIfPresent(
           getKey(record),
           (_, reasons) -> {
@@ -56,13 +56,13 @@ public final class PoisonedRecords {
     }
   }
 
-  private static List<Integer> getKey(Command.Condemn record) {
+  private static List<Integer> getKey(Command.MarkPoisonRecord record) {
     return List.of(record.tableId(), record.partition());
   }
 
   void restore(WireReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
-      add((Command.Condemn) CommandCodec.read(reader), reader.readVarLong());
+      add((Command.MarkPoisonRecord) CommandCodec.read(reader), reader.readVarLong());
     }
   }
 

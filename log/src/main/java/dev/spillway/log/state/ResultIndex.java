@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import java.util.function.BiConsumer;
+
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
@@ -151,7 +153,7 @@ public final class ResultIndex {
       long runWindowCount,
       Collection<List<Command.CommitResult>> results,
       long nowMillis,
-      StateListener listener) {
+      BiConsumer<Integer, PublishedWindows> onPublished) {
     boolean isView = output.getId() instanceof OutputId.Rows;
     if (!isView && results.stream().allMatch(result -> result.getFirst().chunk().isEmpty())) {
       return;
@@ -179,9 +181,9 @@ public final class ResultIndex {
             summary.windowStarts());
     add(entry);
     deadLetterRecordCount += isView ? 0 : summary.deadLetterCount();
-    listener.onPublished(streamId, entry);
+    onPublished.accept(streamId, entry);
     if (isView) {
-      listener.onPublished(WINDOW_RECEIPTS, entry);
+      onPublished.accept(WINDOW_RECEIPTS, entry);
     }
   }
 
@@ -318,7 +320,7 @@ public final class ResultIndex {
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
     long maxBytes =
         settings.retentionBytes() == ClusterSettings.RETENTION_BYTES_FROM_DISKS
-            ? RetentionBudget.INITIAL_BYTES
+            ? ClusterSettings.INITIAL_RETENTION_BYTES
             : settings.retentionBytes();
     for (int outputId :
         version3Retention.removeExpired(

@@ -14,8 +14,6 @@ import java.util.stream.IntStream;
  * leave.
  */
 final class RetentionBudget {
-  /** The default limit of entry version 3, and of version 4 until a disk is known. */
-  static final long INITIAL_BYTES = 1L << 30;
 
   /** Without a configured limit, results may take this fraction of each disk. */
   private static final int DISK_DIVISOR = 5;
@@ -79,7 +77,7 @@ final class RetentionBudget {
    */
   private long computeLargestDisksBytes(int entryVersion) {
     List<Long> sizes = diskBytesByNodeId.values().stream().sorted().toList().reversed();
-    int minCount = entryVersion > 6 ? 1 : Math.min(sizes.size(), ChunkTable.REPLICA_COUNT);
+    int minCount = entryVersion > 6 ? 1 : Math.min(sizes.size(), ChunkDescriptor.REPLICA_COUNT);
     return IntStream.rangeClosed(minCount, sizes.size())
         .mapToLong(count -> computeEvenBytes(sizes.get(count - 1), count))
         .max()
@@ -87,7 +85,7 @@ final class RetentionBudget {
   }
 
   private static long computeEvenBytes(long minDiskBytes, int nodeCount) {
-    return minDiskBytes / DISK_DIVISOR / Math.min(nodeCount, ChunkTable.REPLICA_COUNT) * nodeCount;
+    return minDiskBytes / DISK_DIVISOR / Math.min(nodeCount, ChunkDescriptor.REPLICA_COUNT) * nodeCount;
   }
 
   /** Replicas are spread evenly, so the smallest disk decides. A node that is down still counts. */
@@ -103,7 +101,7 @@ final class RetentionBudget {
     int nodeCount = Math.max(1, membership.getPermanentCount());
     return Math.max(
         floorBytes,
-        minDiskBytes == Long.MAX_VALUE ? INITIAL_BYTES : computeEvenBytes(minDiskBytes, nodeCount));
+        minDiskBytes == Long.MAX_VALUE ? ClusterSettings.INITIAL_RETENTION_BYTES : computeEvenBytes(minDiskBytes, nodeCount));
   }
 
   static long computePartBytes(long totalBytes, boolean isDeadLetters) {

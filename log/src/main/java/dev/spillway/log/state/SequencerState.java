@@ -391,7 +391,7 @@ public final class SequencerState {
       case Command.Readmit(int nodeId) -> nodes.readmit(nodeId);
       case Command.CommitInput command -> commitInput(command, listener);
       case Command.CommitResult command ->
-          command.chunk().filter(chunk -> chunk.hasStaleReplica(getMembership())).isEmpty()
+          command.chunk().filter(getMembership()::hasStaleReplica).isEmpty()
               && windows.addResultChunk(command, nodes, timeMillis);
       case Command.MarkUnavailable(List<Long> chunkIds) -> {
         chunks.markUnavailable(chunkIds, timeMillis);
@@ -409,12 +409,12 @@ public final class SequencerState {
           chunks.addReplica(chunkId, nodeId, getMembership());
       case Command.UpdateCatalog command -> updateCatalog(command, listener);
       case Command.ApplyAtRevision command -> applyAtRevision(command, listener);
-      case Command.Condemn command -> {
+      case Command.MarkPoisonRecord command -> {
         poisonedRecords.add(command, timeMillis);
         yield true;
       }
       case Command.StoreJarChunk command ->
-          !command.chunk().hasStaleReplica(getMembership()) && jars.addChunk(command, timeMillis);
+          !getMembership().hasStaleReplica(command.chunk()) && jars.addChunk(command, timeMillis);
       case Command.PutValues command -> values.putAll(command.values());
       case Command.PutValuesInEpoch command ->
           command.epoch() == getMembership().getEpoch() && values.putAll(command.values());
@@ -435,7 +435,7 @@ public final class SequencerState {
         yield isImportingDeadLetters;
       }
       case Command.AppendDeadLetters command ->
-          !command.chunk().hasStaleReplica(getMembership())
+          !getMembership().hasStaleReplica(command.chunk())
               && windows.appendDeadLetters(command, timeMillis);
       case Command.FinishDeadLetterImport() -> {
         isImportingDeadLetters = false;
@@ -466,10 +466,10 @@ public final class SequencerState {
         yield true;
       }
       case Command.ExtendArchive command ->
-          !command.archive().chunk().hasStaleReplica(getMembership())
+          !getMembership().hasStaleReplica(command.archive().chunk())
               && results.extendArchive(command);
       case Command.ArchiveResults command ->
-          !command.chunk().hasStaleReplica(getMembership()) && results.archiveEntries(command);
+          !getMembership().hasStaleReplica(command.chunk()) && results.archiveEntries(command);
       case Command.SetRetention command -> {
         isRetentionLowered |=
             entryVersion > 4
@@ -609,7 +609,7 @@ public final class SequencerState {
     long chunkId = command.chunk().chunkId();
     List<AppendResult> outcomes = new ArrayList<>(command.batches().size());
     Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
-    boolean isStale = command.chunk().hasStaleReplica(getMembership());
+    boolean isStale = getMembership().hasStaleReplica(command.chunk());
     int byteOffset = 0;
     for (BatchDescriptor batch : command.batches()) {
       boolean isOutdated = InputPlans.hasChanged(this, batch.tableId(), command.catalogVersion());
@@ -739,7 +739,7 @@ public final class SequencerState {
     if (reader.getVersion() > 5) {
       state.importedDeadLetters.restore(reader);
     }
-    state.values.putWithoutLimit(KeyValueStore.readEntries(reader));
+    state.values.putWithoutLimit(FieldCodecs.readEntries(reader));
     if (reader.getVersion() > 4) {
       state.isImportingDeadLetters = reader.readBoolean();
       state.isRetentionLowered = reader.readBoolean();

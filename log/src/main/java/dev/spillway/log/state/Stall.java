@@ -17,39 +17,15 @@ import java.util.function.Predicate;
  *     record is known, and if the executors cannot even load the views
  */
 public record Stall(
-    Cause cause, List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+    Cause cause, List<Integer> viewIds, String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
   /** The ordinals are part of the entry format. */
   public enum Cause {
     EXECUTORS,
     JOINED_TABLE
   }
 
-  public Stall(List<Integer> viewIds, String reason, Optional<Command.Condemn> poisonMark) {
+  public Stall(List<Integer> viewIds, String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
     this(Cause.EXECUTORS, viewIds, reason, poisonMark);
-  }
-
-  /**
-   * Returns the command that skips a record, if a node reports that {@code view} waits for it. For
-   * a record that is marked already, it is one without an effect.
-   */
-  public static Optional<Command> findSkipCommand(
-      SequencerState state, ViewDefinition view, int partition, long offset) {
-    List<ViewDefinition> members = view.listMembers();
-    Predicate<Integer> isOfView =
-        id -> id > 0 && members.stream().anyMatch(member -> member.id() == Collector.getViewId(id));
-    boolean isMarked =
-        members.stream()
-            .map(member -> state.getPoisonedRecords().getReasons(member.getSourceId(), partition))
-            .flatMap(reasons -> reasons.getOrDefault(offset, Map.of()).keySet().stream())
-            .anyMatch(isOfView);
-    return state.getNodes().getReports().stream()
-        .flatMap(report -> report.stalls().stream())
-        .filter(stall -> stall.viewIds.stream().anyMatch(isOfView))
-        .flatMap(stall -> stall.poisonMark.stream())
-        .filter(mark -> mark.partition() == partition && mark.offset() == offset)
-        .map(Command.class::cast)
-        .findFirst()
-        .or(() -> isMarked ? Optional.of(new Command.Barrier()) : Optional.empty());
   }
 
   static Stall readFrom(WireReader reader) {
@@ -57,7 +33,7 @@ public record Stall(
         reader.readEnum(Cause.values()),
         List.copyOf(reader.readList(WireReader::readVarInt)),
         reader.readString(),
-        reader.readOptional(input -> (Command.Condemn) CommandCodec.read(input)));
+        reader.readOptional(input -> (Command.MarkPoisonRecord) CommandCodec.read(input)));
   }
 
   void writeTo(WireWriter writer) {

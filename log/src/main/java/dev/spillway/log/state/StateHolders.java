@@ -112,26 +112,17 @@ public final class StateHolders {
     return new StatePlacement(keyGroups, List.copyOf(holdersByGroup));
   }
 
-  static List<VirtualGroupRange> readRanges(WireReader reader) {
-    return reader.readList(input -> new VirtualGroupRange(input.readVarInt(), input.readVarInt()));
-  }
-
-  static void writeRanges(List<VirtualGroupRange> ranges, WireWriter writer) {
-    writer.writeList(
-        ranges, (range, output) -> output.writeVarInt(range.first()).writeVarInt(range.end()));
-  }
-
   void restore(WireReader reader) {
     placement = StatePlacement.readFrom(reader);
     isLoading = reader.readBoolean();
     for (int count = reader.readCount(); count > 0; count--) {
-      rangesByIncarnation.put(reader.readVarInt(), readRanges(reader));
+      rangesByIncarnation.put(reader.readVarInt(), FieldCodecs.readRanges(reader));
     }
   }
 
   void writeTo(WireWriter writer) {
     placement.writeTo(writer);
     writer.writeBoolean(isLoading).writeVarInt(rangesByIncarnation.size());
-    rangesByIncarnation.forEach((id, ranges) -> writeRanges(ranges, writer.writeVarInt(id)));
+    rangesByIncarnation.forEach((id, ranges) -> FieldCodecs.writeRanges(ranges, writer.writeVarInt(id)));
   }
 }

@@ -1,5 +1,7 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.TableDefinition;
+
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
@@ -79,11 +81,10 @@ public final class Watermark {
     return horizonMillis;
   }
 
-  /** Pins the watermark in a new slice. */
-  Slice pinIn(Slice slice) {
-    horizonMillis =
-        Math.max(horizonMillis, slice.endMillis() + slice.plan().table().getMaxLeadMillis());
-    return slice.withWatermark(millis);
+  /** Extends the horizon to a new slice of {@code table}, and returns the slice's watermark. */
+  long pinInSlice(TableDefinition table, long sliceEndMillis) {
+    horizonMillis = Math.max(horizonMillis, sliceEndMillis + table.getMaxLeadMillis());
+    return millis;
   }
 
   void addEventTime(long timeMillis) {

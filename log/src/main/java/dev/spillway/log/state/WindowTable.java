@@ -754,9 +754,9 @@ public final class WindowTable {
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
-    return input
-        .getWatermark()
-        .pinIn(new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel()));
+    long watermarkMillis = input
+        .getWatermark().pinInSlice(plan.table(), end);
+    return new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel()).withWatermark(watermarkMillis);
   }
 
   private static long getSliceEnd(OutputState output, long nowMillis) {
@@ -1068,7 +1068,7 @@ public final class WindowTable {
     if (output.findInnerRole().isPresent()) {
       innerViews.passToReader(output, windowCount, groups);
     } else {
-      results.publish(output, windowCount, groups, nowMillis, listener);
+      results.publish(output, windowCount, groups, nowMillis, listener::onPublished);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.spillway.log.storage;
 
+import dev.spillway.log.state.ChunkDescriptor;
+
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.ChunkTable;
@@ -65,7 +67,7 @@ public final class ChunkStore {
             environment.inputWriter(),
             ProposalKind.INPUT,
             config.segmentBytes(),
-            Math.min(config.seeds().size(), ChunkTable.REPLICA_COUNT),
+            Math.min(config.seeds().size(), ChunkDescriptor.REPLICA_COUNT),
             MAX_QUEUED_INPUT_BYTES);
     results =
         new SegmentLog(

@@ -51,7 +51,7 @@ class PoisonedRecordsTest {
 
   private void addMark(String reason, long timeMillis, int outputId) {
     marks.add(
-        new Command.Condemn(TABLE_ID, PARTITION, OFFSET, reason, List.of(outputId)), timeMillis);
+        new Command.MarkPoisonRecord(TABLE_ID, PARTITION, OFFSET, reason, List.of(outputId)), timeMillis);
   }
 
   /** Also checks a copy that is restored from a snapshot. */

@@ -304,7 +304,7 @@ class RetentionTest {
         1,
         List.of(List.of(new Command.CommitResult(header, Optional.of(chunk)))),
         0,
-        StateListener.NONE);
+        (_, _) -> {});
     output.advance(1);
     return chunk.chunkId();
   }

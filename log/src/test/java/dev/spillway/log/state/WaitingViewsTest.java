@@ -21,8 +21,8 @@ class WaitingViewsTest {
   private static final int VIEW_ID = 2;
   private static final int WINDOW_COUNT = 10;
   private static final ViewDefinition OLD_VIEW = createView("old", DataType.INT);
-  private static final Command.Condemn MARK =
-      new Command.Condemn(TABLE_ID, 0, 7, "skipped", List.of(VIEW_ID));
+  private static final Command.MarkPoisonRecord MARK =
+      new Command.MarkPoisonRecord(TABLE_ID, 0, 7, "skipped", List.of(VIEW_ID));
 
   private final SequencerFixture log = new SequencerFixture(OLD_VIEW);
   private final WaitingViews waitingViews = log.state.getWaitingViews();
@@ -98,17 +98,17 @@ class WaitingViewsTest {
 
   @Test
   void onlyTheReportedRecordCanBeSkipped() {
-    assertThat(Stall.findSkipCommand(log.state, OLD_VIEW, 0, 7)).isEmpty();
+    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 7)).isEmpty();
     reportStall(true);
 
-    assertThat(Stall.findSkipCommand(log.state, OLD_VIEW, 0, 7)).contains(MARK);
-    assertThat(Stall.findSkipCommand(log.state, OLD_VIEW, 0, 8)).isEmpty();
-    assertThat(Stall.findSkipCommand(log.state, SequencerFixture.createView(3, 1_000), 0, 7))
+    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 7)).contains(MARK);
+    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 8)).isEmpty();
+    assertThat(SkipCommands.findSkipCommand(log.state, SequencerFixture.createView(3, 1_000), 0, 7))
         .isEmpty();
 
     log.applyAsLeader(MARK);
     reportStall(false);
-    assertThat(Stall.findSkipCommand(log.state, OLD_VIEW, 0, 7)).contains(new Command.Barrier());
+    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 7)).contains(new Command.Barrier());
   }
 
   /** Each of the ten chunks has 100 bytes. */

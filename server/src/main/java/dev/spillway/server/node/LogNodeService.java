@@ -1,5 +1,7 @@
 package dev.spillway.server.node;
 
+import dev.spillway.log.state.SkipCommands;
+
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.dataflow.table.TableReader;
@@ -263,7 +265,7 @@ final class LogNodeService implements NodeService, LogListener {
   public CompletableFuture<Boolean> skipRecord(
       ViewDefinition waitingView, int partition, long offset, Precondition precondition) {
     return access
-        .readLatest(state -> Stall.findSkipCommand(state, waitingView, partition, offset))
+        .readLatest(state -> SkipCommands.findSkipCommand(state, waitingView, partition, offset))
         .thenCompose(
             found ->
                 found

@@ -166,7 +166,7 @@ final class FakeNode implements NodeService {
                     new Stall(
                         List.of(2),
                         "a model is missing",
-                        Optional.of(new Command.Condemn(1, 3, 17, "skipped", List.of(2)))))),
+                        Optional.of(new Command.MarkPoisonRecord(1, 3, 17, "skipped", List.of(2)))))),
             List.of(
                 new ClusterStatus.TableProducers(
                     "events",

@@ -69,7 +69,7 @@ public final class PoisonIsolator {
   private final List<PendingExit> pendingExits = new ArrayList<>();
   private long lastProposalNanos;
 
-  private record PendingMark(Task task, Command.Condemn mark) {}
+  private record PendingMark(Task task, Command.MarkPoisonRecord mark) {}
 
   private record PendingExit(Attempt attempt, long workerId, long closeNanos) {}
 
@@ -156,7 +156,7 @@ public final class PoisonIsolator {
       stall.recordFailure(reason);
     } else {
       // Only a confirmed start tells which view and call have failed.
-      Command.Condemn mark =
+      Command.MarkPoisonRecord mark =
           createMark(task, listMarkedIds(attempt), "skipped on request, because " + reason);
       stall.recordFailure(task, reason, Optional.of(mark).filter(_ -> attempt.isStarted));
     }
@@ -243,9 +243,9 @@ public final class PoisonIsolator {
     return attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId);
   }
 
-  private static Command.Condemn createMark(Task task, List<Integer> markedIds, String reason) {
+  private static Command.MarkPoisonRecord createMark(Task task, List<Integer> markedIds, String reason) {
     RecordRange record = task.ranges.getFirst();
-    return new Command.Condemn(
+    return new Command.MarkPoisonRecord(
         task.tracker.plan.getTableId(),
         record.batch().partition(),
         record.getFirstOffset(),
@@ -254,7 +254,7 @@ public final class PoisonIsolator {
   }
 
   private void markRecord(Task task, List<Integer> markedIds, String reason, long nowNanos) {
-    Command.Condemn mark = createMark(task, markedIds, reason);
+    Command.MarkPoisonRecord mark = createMark(task, markedIds, reason);
     task.tracker.plan.suspects.remove(task);
     LOG.warn(
         "The record at partition {}, offset {} of table {} ended {} executors and is dead-lettered",
@@ -268,7 +268,7 @@ public final class PoisonIsolator {
     cluster.proposePoisonMark(mark);
   }
 
-  private boolean isCommitted(Command.Condemn mark) {
+  private boolean isCommitted(Command.MarkPoisonRecord mark) {
     return cluster
         .getPoisonReasons(mark.tableId(), mark.partition())
         .getOrDefault(mark.offset(), Map.of())

@@ -54,7 +54,7 @@ public final class PlanStall {
   }
 
   /** Notes the failure of a task of one record, which {@code poisonMark} would skip. */
-  public void recordFailure(Task task, String reason, Optional<Command.Condemn> poisonMark) {
+  public void recordFailure(Task task, String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
     if (allowsTask(task)) {
       blockingTask = task;
       setReport(reason, poisonMark);
@@ -111,7 +111,7 @@ public final class PlanStall {
     views.forEach(view -> LOG.error("The {}", current.formatMessage(view.name())));
   }
 
-  private void setReport(String reason, Optional<Command.Condemn> poisonMark) {
+  private void setReport(String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
     report = new Stall(views.stream().map(ViewDefinition::id).toList(), reason, poisonMark);
   }
 }

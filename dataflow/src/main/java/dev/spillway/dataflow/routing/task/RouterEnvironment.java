@@ -47,5 +47,5 @@ public interface RouterEnvironment {
   }
 
   /** Proposes a mark. It may be lost; only {@link #getPoisonReasons} shows that it stands. */
-  void proposePoisonMark(Command.Condemn mark);
+  void proposePoisonMark(Command.MarkPoisonRecord mark);
 }

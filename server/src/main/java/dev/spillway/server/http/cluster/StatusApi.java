@@ -203,12 +203,12 @@ public final class StatusApi {
   }
 
   private static ObjectNode describeWaitingView(WaitingView view) {
-    Optional<Command.Condemn> mark = view.stall().poisonMark();
+    Optional<Command.MarkPoisonRecord> mark = view.stall().poisonMark();
     return Json.createObject()
         .put("view", view.name())
         .put("node", view.nodeId())
-        .put("partition", mark.map(Command.Condemn::partition).orElse(null))
-        .put("offset", mark.map(Command.Condemn::offset).orElse(null))
+        .put("partition", mark.map(Command.MarkPoisonRecord::partition).orElse(null))
+        .put("offset", mark.map(Command.MarkPoisonRecord::offset).orElse(null))
         .put("message", view.stall().formatMessage(view.name()));
   }
 
