@@ -1,5 +1,12 @@
 package dev.spillway.sql;
 
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.catalog.PlannedScript;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.catalog.CatalogEditor;
+
 import dev.spillway.engine.plan.Catalog;
 import java.util.ArrayList;
 import java.util.HashSet;

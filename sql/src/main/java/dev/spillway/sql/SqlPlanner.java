@@ -1,5 +1,18 @@
 package dev.spillway.sql;
 
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.catalog.PlannedScript;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.catalog.KeyedTables;
+import dev.spillway.sql.catalog.ViewGraph;
+import dev.spillway.sql.catalog.PlanExplainer;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.catalog.CatalogEditor;
+import dev.spillway.sql.catalog.ViewCompiler;
+import dev.spillway.sql.udf.UserFunctions;
+
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;

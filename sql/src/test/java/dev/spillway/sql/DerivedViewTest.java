@@ -1,5 +1,8 @@
 package dev.spillway.sql;
 
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.catalog.LongWindowReaders;
+
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,5 +1,9 @@
 package dev.spillway.sql;
 
+import dev.spillway.sql.catalog.PlannedScript;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.catalog.LongWindowReaders;
+
 import static dev.spillway.sql.Fixtures.CATALOG;
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static dev.spillway.sql.Fixtures.applyScript;

@@ -1,5 +1,7 @@
 package dev.spillway.sql;
 
+import dev.spillway.sql.diagnostic.SizeLimit;
+
 import static dev.spillway.sql.LocalPipeline.runQuery;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -7,7 +7,7 @@ import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.sql.SqlException;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 
 /**

@@ -1,7 +1,7 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.sql.PlannedScript;
+import dev.spillway.sql.catalog.PlannedScript;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;

@@ -1,7 +1,7 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.FunctionDefinition;
-import dev.spillway.sql.SqlException;
+import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import dev.spillway.server.config.ConfigurationException;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.TextFiles;
 import dev.spillway.server.log.LogAccess;
-import dev.spillway.sql.SqlException;
+import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlFiles;
 import dev.spillway.worker.jar.JarCache;

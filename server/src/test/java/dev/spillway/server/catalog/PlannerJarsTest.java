@@ -3,7 +3,7 @@ package dev.spillway.server.catalog;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.sql.SqlException;
+import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -11,7 +11,7 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
-import dev.spillway.sql.SqlException;
+import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

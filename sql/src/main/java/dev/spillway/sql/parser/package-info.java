@@ -1,0 +1,4 @@
+/**
+ * Parses a script into statements, and answers what follows from their syntax alone.
+ */
+package dev.spillway.sql.parser;
