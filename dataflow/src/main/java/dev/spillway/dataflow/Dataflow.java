@@ -17,10 +17,10 @@ import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.ResultSpace;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
@@ -245,7 +245,7 @@ public final class Dataflow {
     }
 
     @Override
-    public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+    public void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {
       Pipeline current = getOrCreatePipeline();
       if (current != null) {
         current.addInput(slice, unit, chunk);

@@ -15,11 +15,11 @@ import dev.spillway.dataflow.merge.Compactor;
 import dev.spillway.dataflow.merge.MergeCoordinator;
 import dev.spillway.dataflow.running.StateRegistry;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.PendingStage;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ final class Pipeline implements Exchange.Receiver {
     units.speculate(chunkId, batches);
   }
 
-  void addInput(Slice slice, CoverUnit unit, InputChunk chunk) {
+  void addInput(Slice slice, SliceInput unit, InputChunk chunk) {
     units.addInput(slice, unit, chunk);
   }
 

@@ -1,8 +1,8 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.producer.AppendResult;
 import java.util.List;
 
 /** Decides whether a node accepts new batches. Called on the main loop. */

@@ -1,14 +1,14 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.DiscardedWindows;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.Slice;
 import dev.spillway.log.state.StateListener;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.DiscardedWindows;
+import dev.spillway.log.state.window.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,7 +31,7 @@ final class EntryEffects implements StateListener {
   }
 
   @Override
-  public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+  public void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {
     inputs.add(listener -> listener.onInputCommitted(slice, unit, chunk));
   }
 

@@ -1,7 +1,7 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 
 /**
  * The sequencer's leader, as one node knows it.

@@ -1,10 +1,10 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.DiscardedWindows;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.DiscardedWindows;
+import dev.spillway.log.state.window.Slice;
 
 /** Observes a {@link ReplicatedLog} on the main loop. */
 public interface LogListener {
@@ -15,7 +15,7 @@ public interface LogListener {
   default void onReset() {}
 
   /** Called for the input of every node, after the whole entry is applied. */
-  default void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {}
+  default void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {}
 
   /** Called after the entry's input, and after {@link #onReset} if this node was fenced. */
   default void onMembershipChanged() {}

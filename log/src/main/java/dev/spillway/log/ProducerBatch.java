@@ -2,9 +2,9 @@ package dev.spillway.log;
 
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.batch.RecordValues;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.InputBatch;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.input.InputBatch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 

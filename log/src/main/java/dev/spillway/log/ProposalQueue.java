@@ -1,8 +1,8 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.Proposal;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.spillway.log;
 
 import dev.spillway.log.StageMetrics.Stage;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.transport.Clock;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;

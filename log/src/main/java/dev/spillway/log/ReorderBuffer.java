@@ -1,9 +1,9 @@
 package dev.spillway.log;
 
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.membership.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

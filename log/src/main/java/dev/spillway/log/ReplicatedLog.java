@@ -1,6 +1,5 @@
 package dev.spillway.log;
 
-
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.backup.SnapshotExchange;
 import dev.spillway.log.config.LogConfig;
@@ -16,19 +15,18 @@ import dev.spillway.log.replication.ChunkRepair;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.replication.CopyConfirmations;
 import dev.spillway.log.replication.ResponseMonitor;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.NodeReport;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
-import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.UnavailableData;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.PeerChannel;
@@ -281,7 +279,8 @@ public final class ReplicatedLog {
     return new ResultSpace(
         config.reservedDiskBytes(),
         getState().getNodes().computeMajorityFreeDiskBytes(),
-        Math.clamp(getState().getMembership().getPermanentCount(), 1, ChunkDescriptor.REPLICA_COUNT));
+        Math.clamp(
+            getState().getMembership().getPermanentCount(), 1, ChunkDescriptor.REPLICA_COUNT));
   }
 
   /** Returns whether the free disk space is below what is reserved. */

@@ -1,13 +1,12 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.sql.catalog.CatalogEditor;
 import dev.spillway.sql.catalog.PlannedScript;
 import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.diagnostic.ScriptErrors;
-import dev.spillway.sql.catalog.CatalogEditor;
-
-import dev.spillway.engine.plan.Catalog;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.parser.ScriptParser;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,18 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.parser.ScriptParser;
-import dev.spillway.sql.catalog.PlannedScript;
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.query.QueryBinder;
-import dev.spillway.sql.catalog.KeyedTables;
-import dev.spillway.sql.catalog.ViewGraph;
-import dev.spillway.sql.catalog.PlanExplainer;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.diagnostic.ScriptErrors;
-import dev.spillway.sql.catalog.CatalogEditor;
-import dev.spillway.sql.catalog.ViewCompiler;
-import dev.spillway.sql.udf.UserFunctions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;
@@ -20,6 +7,18 @@ import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.catalog.CatalogEditor;
+import dev.spillway.sql.catalog.KeyedTables;
+import dev.spillway.sql.catalog.PlanExplainer;
+import dev.spillway.sql.catalog.PlannedScript;
+import dev.spillway.sql.catalog.ViewCompiler;
+import dev.spillway.sql.catalog.ViewGraph;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

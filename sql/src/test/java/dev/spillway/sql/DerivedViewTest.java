@@ -1,8 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.catalog.LongWindowReaders;
-
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +9,8 @@ import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.catalog.LongWindowReaders;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

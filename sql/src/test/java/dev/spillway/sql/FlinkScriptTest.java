@@ -1,7 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static dev.spillway.sql.Fixtures.CATALOG;
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static dev.spillway.sql.Fixtures.applyScript;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

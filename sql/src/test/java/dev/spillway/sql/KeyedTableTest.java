@@ -1,7 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static dev.spillway.sql.LocalTable.createRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.spill.BlockStore;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.stream.IntStream;

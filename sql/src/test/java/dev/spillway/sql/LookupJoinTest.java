@@ -1,7 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -1,12 +1,11 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static dev.spillway.sql.Fixtures.CATALOG;
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

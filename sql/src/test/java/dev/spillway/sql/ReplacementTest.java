@@ -1,7 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +8,7 @@ import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

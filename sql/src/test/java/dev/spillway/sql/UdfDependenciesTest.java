@@ -1,11 +1,10 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

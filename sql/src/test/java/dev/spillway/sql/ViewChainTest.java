@@ -1,9 +1,5 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.catalog.PlannedScript;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.catalog.LongWindowReaders;
-
 import static dev.spillway.sql.Fixtures.CATALOG;
 import static dev.spillway.sql.Fixtures.PLANNER;
 import static dev.spillway.sql.Fixtures.applyScript;
@@ -16,6 +12,9 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.catalog.LongWindowReaders;
+import dev.spillway.sql.catalog.PlannedScript;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -1,12 +1,11 @@
 package dev.spillway.sql;
 
-import dev.spillway.sql.diagnostic.SizeLimit;
-
 import static dev.spillway.sql.LocalPipeline.runQuery;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.sql.diagnostic.SizeLimit;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package dev.spillway.dataflow.admission;
 
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.memory.MemoryUsage.TableUsage;
-import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.Refusal.Cause;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.command.Refusal.Cause;
 import java.util.Optional;
 import java.util.function.DoubleSupplier;
 

@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.admission;
 
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Refusal;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,7 +2,7 @@ package dev.spillway.dataflow.combine;
 
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.Leadership;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.transport.Clock;
 import java.util.ArrayList;
 import java.util.Collections;

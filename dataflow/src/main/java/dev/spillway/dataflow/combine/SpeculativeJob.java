@@ -7,7 +7,7 @@ import dev.spillway.engine.Partials;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -8,13 +8,13 @@ import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.Slice;
 import dev.spillway.log.state.WaitingViews;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.Slice;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -97,7 +97,7 @@ public final class UnitCoordinator {
   }
 
   /** Starts work on this node's own input as soon as it commits. */
-  public void addInput(Slice slice, CoverUnit unit, InputChunk chunk) {
+  public void addInput(Slice slice, SliceInput unit, InputChunk chunk) {
     int nodeCount = Math.max(1, context.getMembership().getLiveMembers().size());
     budget.addInput(chunk.recordCount(), nodeCount, context.getMonotonicMillis());
     if (unit.incarnation() != context.incarnation()) {
@@ -160,7 +160,7 @@ public final class UnitCoordinator {
   void startEarlyShards(Member leader) {
     Assignment assignment = new Assignment(context.getState());
     for (Slice slice : context.getState().getWindows().getSlices()) {
-      CoverUnit unit = slice.isClosed() ? null : slice.findUnit(leader.incarnation()).orElse(null);
+      SliceInput unit = slice.isClosed() ? null : slice.findUnit(leader.incarnation()).orElse(null);
       if (unit == null || context.getState().getWaitingViews().isAnyInPlan(slice)) {
         continue;
       }
@@ -190,7 +190,7 @@ public final class UnitCoordinator {
             .filter(other -> other.startMillis() == part.sliceStartMillis() && other.isClosed())
             .findAny()
             .orElse(null);
-    CoverUnit unit = slice == null ? null : slice.findUnit(part.incarnation()).orElse(null);
+    SliceInput unit = slice == null ? null : slice.findUnit(part.incarnation()).orElse(null);
     if (slice == null || unit == null) {
       return false;
     }
@@ -241,7 +241,7 @@ public final class UnitCoordinator {
 
   /** Recomputation is always admitted. A hedge must not delay this node's own input. */
   private boolean admitShard(
-      PendingInterval interval, Slice slice, CoverUnit unit, Source.UnitPart part) {
+      PendingInterval interval, Slice slice, SliceInput unit, Source.UnitPart part) {
     boolean isHedge =
         interval.getGeneration() == 0
             && context
@@ -377,7 +377,7 @@ public final class UnitCoordinator {
     earlyShardJobs.remove(job);
   }
 
-  private void openJob(Slice slice, CoverUnit unit, Source.UnitPart part, ScanPlanner.Scan scan) {
+  private void openJob(Slice slice, SliceInput unit, Source.UnitPart part, ScanPlanner.Scan scan) {
     UnitJob job = new UnitJob(dependencies, slice, unit, part, scan);
     jobs.add(job);
     job.addNewChunks();

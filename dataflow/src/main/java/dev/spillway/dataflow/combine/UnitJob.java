@@ -22,11 +22,11 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageInput;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingStage;
+import dev.spillway.log.state.window.Slice;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,7 +51,7 @@ final class UnitJob implements JobListener {
   private final Dependencies dependencies;
   private final NodeContext context;
   private final Slice slice;
-  private final CoverUnit unit;
+  private final SliceInput unit;
   private final UnitPart part;
   private final ScanPlanner.Scan scan;
 
@@ -117,7 +117,7 @@ final class UnitJob implements JobListener {
   UnitJob(
       Dependencies dependencies,
       Slice slice,
-      CoverUnit unit,
+      SliceInput unit,
       UnitPart part,
       ScanPlanner.Scan scan) {
     this.dependencies = dependencies;
@@ -258,7 +258,7 @@ final class UnitJob implements JobListener {
     return part;
   }
 
-  CoverUnit getUnit() {
+  SliceInput getUnit() {
     return unit;
   }
 

@@ -1,12 +1,12 @@
 package dev.spillway.dataflow.exchange;
 
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.PlacementPolicy;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.PlacementPolicy;
+import dev.spillway.log.state.window.PendingStage;
+import dev.spillway.log.state.window.Slice;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -94,7 +94,7 @@ public record Assignment(SequencerState state) {
   private Optional<Integer> findLocalReaderId(Source.UnitPart shard) {
     Membership membership = state.getMembership();
     for (Slice slice : state.getWindows().getSlices()) {
-      CoverUnit unit = slice.findUnit(shard.incarnation()).orElse(null);
+      SliceInput unit = slice.findUnit(shard.incarnation()).orElse(null);
       if (slice.startMillis() != shard.sliceStartMillis()
           || unit == null
           || shard.shard() >= unit.getChunks().size()) {

@@ -3,9 +3,9 @@ package dev.spillway.dataflow.exchange;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.IntervalId;
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.PendingStage;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingStage;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -2,9 +2,9 @@ package dev.spillway.dataflow.exchange;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.Slice;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -21,12 +21,12 @@ public sealed interface Source {
 
     public static final int WHOLE = -1;
 
-    public static UnitPart forWholeUnit(Slice slice, CoverUnit unit) {
+    public static UnitPart forWholeUnit(Slice slice, SliceInput unit) {
       return new UnitPart(slice.startMillis(), unit.incarnation(), WHOLE);
     }
 
     /** Requires that the unit's slice has closed. */
-    public static int getShardCount(CoverUnit unit) {
+    public static int getShardCount(SliceInput unit) {
       return Math.min(MAX_SHARD_COUNT, unit.getChunks().size());
     }
 
@@ -38,7 +38,7 @@ public sealed interface Source {
       return isWhole() || chunkIndex % MAX_SHARD_COUNT == shard;
     }
 
-    public long getRecordCount(CoverUnit unit) {
+    public long getRecordCount(SliceInput unit) {
       List<InputChunk> chunks = unit.getChunks();
       return IntStream.range(0, chunks.size())
           .filter(this::containsChunk)

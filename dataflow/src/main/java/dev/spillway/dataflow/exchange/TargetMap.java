@@ -1,8 +1,8 @@
 package dev.spillway.dataflow.exchange;
 
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.PendingStage;
 import dev.spillway.log.state.WindowTable;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingStage;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;

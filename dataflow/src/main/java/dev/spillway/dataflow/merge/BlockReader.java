@@ -7,7 +7,7 @@ import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.exchange.SpilledRows;
 import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -2,7 +2,7 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Pane;
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.ResultHeader;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.PendingInterval;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -4,7 +4,7 @@ import dev.spillway.dataflow.running.StateReplica;
 import dev.spillway.dataflow.running.StepListener;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.log.state.StepWindow;
+import dev.spillway.log.state.window.StepWindow;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;

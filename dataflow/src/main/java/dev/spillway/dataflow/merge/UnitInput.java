@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.exchange.Source.UnitPart;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.PendingStage;
+import dev.spillway.log.state.window.Slice;
 import java.util.List;
 
 /** Names the units that one group of a stage covers, as their slices close. */
@@ -22,7 +22,8 @@ final class UnitInput implements MergeInput {
     List<Slice> slices = stage.getInterval().getSlices();
     while (sliceCount < slices.size() && slices.get(sliceCount).isClosed()) {
       Slice slice = slices.get(sliceCount++);
-      for (CoverUnit unit : slice.getUnits().stream().filter(stage.getUnitFilter(group)).toList()) {
+      for (SliceInput unit :
+          slice.getUnits().stream().filter(stage.getUnitFilter(group)).toList()) {
         listener.onSource(
             UnitPart.forWholeUnit(slice, unit), slice.endMillis(), UnitPart.getShardCount(unit));
       }

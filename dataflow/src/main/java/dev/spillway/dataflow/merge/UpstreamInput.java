@@ -2,7 +2,7 @@ package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.exchange.Source;
 import dev.spillway.dataflow.runtime.NodeContext;
-import dev.spillway.log.state.PendingStage;
+import dev.spillway.log.state.window.PendingStage;
 
 /** Names the output of each group of an earlier stage, once their interval has closed. */
 final class UpstreamInput implements MergeInput {

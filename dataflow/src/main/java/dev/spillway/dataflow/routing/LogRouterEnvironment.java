@@ -6,11 +6,11 @@ import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.window.Slice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +59,7 @@ record LogRouterEnvironment(ReplicatedLog log) implements RouterEnvironment {
     log.addListener(
         new LogListener() {
           @Override
-          public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+          public void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {
             // A starting node replays old entries much faster than they arrived.
             if (log.isServing()) {
               listener.accept(slice.tableId(), chunk);

@@ -24,7 +24,7 @@ import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;

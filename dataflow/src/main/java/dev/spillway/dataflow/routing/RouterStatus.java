@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing;
 
-import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.command.Stall;
 import java.util.List;
 import java.util.Map;
 

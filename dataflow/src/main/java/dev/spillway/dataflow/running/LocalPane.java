@@ -2,7 +2,7 @@ package dev.spillway.dataflow.running;
 
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.engine.WindowMerger;
-import dev.spillway.log.state.Pane;
+import dev.spillway.log.state.window.Pane;
 
 /**
  * One key group of a closing pane, which this node has merged and which has not committed yet.

@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.running;
 
 import dev.spillway.engine.plan.VirtualGroupRange;
-import dev.spillway.log.state.StateSegment;
+import dev.spillway.log.state.window.StateSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -4,7 +4,7 @@ import dev.spillway.dataflow.memory.MemoryBudget;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.VirtualGroupRange;
-import dev.spillway.log.state.StateSegment;
+import dev.spillway.log.state.window.StateSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;

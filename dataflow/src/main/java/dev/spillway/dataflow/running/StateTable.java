@@ -7,7 +7,7 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.running.RunningState;
 import dev.spillway.engine.spill.BlockStore;
-import dev.spillway.log.state.Step;
+import dev.spillway.log.state.window.Step;
 import dev.spillway.transport.Scheduler;
 import java.io.UncheckedIOException;
 import java.util.Optional;

@@ -2,8 +2,8 @@ package dev.spillway.dataflow.table;
 
 import dev.spillway.engine.mirror.MirrorPosition;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Stall;
-import dev.spillway.log.state.TableLog;
+import dev.spillway.log.state.command.Stall;
+import dev.spillway.log.state.window.TableLog;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.table;
 
 import dev.spillway.engine.RowChunk;
-import dev.spillway.log.state.StateSegment;
+import dev.spillway.log.state.window.StateSegment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -3,7 +3,7 @@ package dev.spillway.dataflow.table;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.TableLog;
+import dev.spillway.log.state.window.TableLog;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;
 import java.nio.ByteBuffer;

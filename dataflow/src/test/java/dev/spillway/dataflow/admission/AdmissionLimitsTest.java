@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.memory.MemoryUsage;
-import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.command.Refusal;
 import org.junit.jupiter.api.Test;
 
 class AdmissionLimitsTest {

@@ -7,7 +7,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.IntervalId;
+import dev.spillway.log.state.command.IntervalId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

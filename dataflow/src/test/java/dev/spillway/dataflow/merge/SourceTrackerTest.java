@@ -10,7 +10,7 @@ import dev.spillway.dataflow.exchange.Source.StageOutput;
 import dev.spillway.dataflow.exchange.Source.UnitPart;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.log.state.IntervalId;
+import dev.spillway.log.state.command.IntervalId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
-import dev.spillway.log.state.InputBatch;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputBatch;
+import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.WorkerIdentity;
 import dev.spillway.worker.protocol.ExecutorRole;

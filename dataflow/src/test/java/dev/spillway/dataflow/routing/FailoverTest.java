@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.runtime.Nanos;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;

@@ -4,7 +4,7 @@ import static dev.spillway.dataflow.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.routing.task.Job;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -6,7 +6,7 @@ import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.runtime.Nanos;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.List;

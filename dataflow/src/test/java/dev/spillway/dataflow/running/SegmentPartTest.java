@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.log.state.StateSegment;
-import dev.spillway.log.state.StateSegment.Chunk;
+import dev.spillway.log.state.window.StateSegment;
+import dev.spillway.log.state.window.StateSegment.Chunk;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;

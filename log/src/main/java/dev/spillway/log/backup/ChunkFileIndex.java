@@ -1,7 +1,7 @@
 package dev.spillway.log.backup;
 
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.storage.ChunkKey;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.log.storage.RecordScan;

@@ -1,9 +1,9 @@
 package dev.spillway.log.backup;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
 import dev.spillway.log.storage.ChunkStore;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Disk;

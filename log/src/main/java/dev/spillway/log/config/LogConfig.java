@@ -1,7 +1,7 @@
 package dev.spillway.log.config;
 
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.transport.Address;
 import java.util.Collections;
 import java.util.Map;

@@ -28,7 +28,7 @@ import dev.spillway.log.consensus.store.RaftFileStore;
 import dev.spillway.log.consensus.store.RaftImage;
 import dev.spillway.log.consensus.store.VoterId;
 import dev.spillway.log.state.InitRefusal;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;

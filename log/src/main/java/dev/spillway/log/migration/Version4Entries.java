@@ -1,11 +1,11 @@
 package dev.spillway.log.migration;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.log.state.CatalogChange;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Proposal;
-import dev.spillway.log.state.SequencerEntry;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.CatalogChange;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.SequencerEntry;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

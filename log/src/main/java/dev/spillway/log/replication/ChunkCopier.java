@@ -1,10 +1,10 @@
 package dev.spillway.log.replication;
 
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Member;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.HashMap;
 import java.util.List;

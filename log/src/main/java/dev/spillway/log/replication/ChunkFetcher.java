@@ -1,12 +1,12 @@
 package dev.spillway.log.replication;
 
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package dev.spillway.log.replication;
 
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.HashSet;
 import java.util.List;

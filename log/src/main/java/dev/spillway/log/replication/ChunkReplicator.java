@@ -1,16 +1,14 @@
 package dev.spillway.log.replication;
 
-
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.PlacementPolicy;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.PlacementPolicy;
 import dev.spillway.log.storage.DiskRecord;
 import dev.spillway.transport.Cancellable;
 import java.util.ArrayList;
@@ -108,7 +106,9 @@ public final class ChunkReplicator {
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
     int copyCount =
-        chunk.getSize() <= maxEagerCopyBytes ? ChunkDescriptor.REPLICA_COUNT : getRequiredCopyCount();
+        chunk.getSize() <= maxEagerCopyBytes
+            ? ChunkDescriptor.REPLICA_COUNT
+            : getRequiredCopyCount();
     List<Integer> usualTargets = selectTargets(transfer, _ -> false, copyCount);
     for (int nodeId : selectTargets(transfer, monitor::isLate, copyCount)) {
       if (transfer.waiting.size() < getRequiredCopyCount() || !monitor.isLate(nodeId)) {

@@ -1,6 +1,6 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.state.ChunkDescriptor;
+import dev.spillway.log.state.command.ChunkDescriptor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

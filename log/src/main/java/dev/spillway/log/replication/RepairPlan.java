@@ -1,11 +1,11 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.PlacementPolicy;
-import dev.spillway.log.state.ProposalId;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.PlacementPolicy;
 import java.util.List;
 
 /**

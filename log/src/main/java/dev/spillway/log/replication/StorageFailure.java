@@ -1,6 +1,6 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.state.Refusal;
+import dev.spillway.log.state.command.Refusal;
 
 /** Why the cluster cannot make new input durable. */
 public enum StorageFailure {

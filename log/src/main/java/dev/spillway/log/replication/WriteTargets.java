@@ -1,11 +1,9 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.state.ChunkDescriptor;
-
-import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.PlacementPolicy;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.PlacementPolicy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,12 @@
 package dev.spillway.log.state;
 
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.result.ArchiveContent;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultArchive;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,5 +1,8 @@
 package dev.spillway.log.state;
 
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
+
 /** Recognizes in the log the times at which a table's producers may have been unable to write. */
 final class Disruptions {
   /** A working sequencer commits an entry at least at each whole second. */

@@ -1,6 +1,12 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.input.InputBatch;
+import dev.spillway.log.state.window.DeadLetterWindow;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.Slice;
 import java.util.ArrayList;
 import java.util.List;
 

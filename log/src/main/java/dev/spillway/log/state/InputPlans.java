@@ -3,6 +3,7 @@ package dev.spillway.log.state;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.log.state.catalog.TableInput;
 import java.util.Objects;
 
 /**

@@ -1,7 +1,7 @@
 package dev.spillway.log.state;
 
-import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.command.FieldCodecs;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -55,5 +55,4 @@ public final class KeyValueStore {
   void writeTo(WireWriter writer) {
     FieldCodecs.writeEntries(entries, writer);
   }
-
 }

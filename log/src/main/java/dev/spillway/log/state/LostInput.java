@@ -1,6 +1,14 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.window.EventSteps;
+import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.StateSegment;
+import dev.spillway.log.state.window.StepWindow;
+import dev.spillway.log.state.window.TableLog;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -35,7 +43,7 @@ public record LostInput(SequencerState state) {
   public record DamagedWindow(
       int tableId, String outputName, long startMillis, long endMillis, long recordCount) {}
 
-  /** Returns the windows that {@link Command.SkipWindows} would give up now. */
+  /** Returns the windows that {@code Command.SkipWindows} would give up now. */
   public List<DamagedWindow> listDamagedWindows() {
     return streamClosedIntervals()
         .filter(interval -> findDamage(interval) == Damage.INPUT)
@@ -83,7 +91,7 @@ public record LostInput(SequencerState state) {
             .anyMatch(this::isUnreadable);
   }
 
-  /** Applies {@link Command.SkipWindows}, and returns whether it has skipped any window. */
+  /** Applies {@code Command.SkipWindows}, and returns whether it has skipped any window. */
   boolean skipWindows(int tableId) {
     boolean hasSkipped = false;
 

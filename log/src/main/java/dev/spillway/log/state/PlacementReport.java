@@ -1,5 +1,11 @@
 package dev.spillway.log.state;
 
+import dev.spillway.log.state.chunk.ReplicaGroup;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.PlacementPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,8 @@
 package dev.spillway.log.state;
 
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.Command;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

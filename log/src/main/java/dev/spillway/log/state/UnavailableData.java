@@ -1,6 +1,19 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.chunk.ReplicaGroup;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.result.ResultStream;
+import dev.spillway.log.state.window.EventSteps;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.StateLog;
+import dev.spillway.log.state.window.TableLog;
+import dev.spillway.log.state.window.ViewWindow;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

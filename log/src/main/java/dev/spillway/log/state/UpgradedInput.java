@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.window.Slice;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

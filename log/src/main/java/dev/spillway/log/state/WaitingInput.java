@@ -1,6 +1,10 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.window.Slice;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -87,7 +91,7 @@ public final class WaitingInput {
   private static Size measureSlice(SequencerState state, Slice slice) {
     long diskBytes = 0;
     long heapBytes = SLICE_HEAP_BYTES;
-    for (CoverUnit unit : slice.getUnits()) {
+    for (SliceInput unit : slice.getUnits()) {
       for (InputChunk chunk : unit.getChunks()) {
         diskBytes += state.getChunks().getLength(chunk.chunkId());
         heapBytes +=

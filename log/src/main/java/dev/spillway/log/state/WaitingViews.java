@@ -3,6 +3,11 @@ package dev.spillway.log.state;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.membership.NodeTable;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.Slice;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * The views that have fallen behind because of a {@link Stall}.
+ * The views that have fallen behind because of a {@code Stall}.
  *
  * <p>A view starts to wait when a node reports a stall and the view is late, and stops when it has
  * caught up. Meanwhile it costs only disk space and index entries: its delay makes no table refuse
@@ -54,7 +59,7 @@ public final class WaitingViews {
       return windows.listIncompleteIntervals();
     }
     List<PendingInterval> intervals = new ArrayList<>();
-    for (OutputState output : windows.listOutputs()) {
+    for (OutputProgress output : windows.listOutputs()) {
       boolean isWaiting = contains(output.getId());
       intervals.addAll(output.listIncompleteIntervals(isWaiting ? ACTIVE_MILLIS : Long.MAX_VALUE));
     }

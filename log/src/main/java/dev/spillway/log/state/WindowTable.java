@@ -14,6 +14,43 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.log.state.catalog.CatalogSwitch;
+import dev.spillway.log.state.catalog.CollectorStart;
+import dev.spillway.log.state.catalog.CollectorTable;
+import dev.spillway.log.state.catalog.InnerViewTable;
+import dev.spillway.log.state.catalog.SlicePlanCodec;
+import dev.spillway.log.state.catalog.TableInput;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.FeatureRange;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.Watermark;
+import dev.spillway.log.state.membership.FeatureLevels;
+import dev.spillway.log.state.membership.KeyGroupOwners;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.NodeTable;
+import dev.spillway.log.state.result.DroppedOffsets;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.window.CollectedLog;
+import dev.spillway.log.state.window.Compaction;
+import dev.spillway.log.state.window.DeadLetterWindow;
+import dev.spillway.log.state.window.DerivedInput;
+import dev.spillway.log.state.window.DiscardedWindows;
+import dev.spillway.log.state.window.EventSteps;
+import dev.spillway.log.state.window.FunctionRebinder;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.StateCopy;
+import dev.spillway.log.state.window.StateLog;
+import dev.spillway.log.state.window.StepWindow;
+import dev.spillway.log.state.window.TableLog;
+import dev.spillway.log.state.window.ViewWindow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -50,14 +87,14 @@ public final class WindowTable {
   private final Supplier<KeyGroups> keyGroups;
 
   private final NavigableMap<Integer, TableInput> tables = new TreeMap<>();
-  private final NavigableMap<Integer, OutputState> views = new TreeMap<>();
+  private final NavigableMap<Integer, OutputProgress> views = new TreeMap<>();
 
   /** By table id. Their order is that of publication, which replayed entries must keep. */
-  private final NavigableMap<Integer, OutputState> deadLetters =
+  private final NavigableMap<Integer, OutputProgress> deadLetters =
       new TreeMap<>(Comparator.reverseOrder());
 
   /** The outputs of the {@link RowView}s, by table id. */
-  private final NavigableMap<Integer, OutputState> keyedTables = new TreeMap<>();
+  private final NavigableMap<Integer, OutputProgress> keyedTables = new TreeMap<>();
 
   private final CollectorTable collectors = new CollectorTable(tables, views);
   private final InnerViewTable innerViews = new InnerViewTable(tables, views);
@@ -68,7 +105,7 @@ public final class WindowTable {
   private List<StateLog> stateLogs = List.of();
 
   /** The outputs of {@link #views}, each inner view before its reader. */
-  private List<OutputState> orderedViews = List.of();
+  private List<OutputProgress> orderedViews = List.of();
 
   private List<EventSteps> eventSteps = List.of();
 
@@ -79,7 +116,7 @@ public final class WindowTable {
   private Catalog scanCatalog = Catalog.EMPTY;
 
   /** Includes each view that has an unfinished version with a join. */
-  private List<OutputState> joiningViews = List.of();
+  private List<OutputProgress> joiningViews = List.of();
 
   WindowTable(
       ChunkTable chunks,
@@ -119,7 +156,7 @@ public final class WindowTable {
           findWindow(pane.window()).flatMap(whole -> whole.findPane(pane.endMillis()));
       case IntervalId.Compaction _ ->
           findOutput(id.outputId())
-              .flatMap(OutputState::findCompaction)
+              .flatMap(OutputProgress::findCompaction)
               .filter(compaction -> compaction.getId().equals(id))
               .map(PendingInterval.class::cast);
     };
@@ -136,7 +173,7 @@ public final class WindowTable {
   }
 
   public Optional<StateLog> findStateLog(int viewId) {
-    return Optional.ofNullable(views.get(viewId)).flatMap(OutputState::findStateLog);
+    return Optional.ofNullable(views.get(viewId)).flatMap(OutputProgress::findStateLog);
   }
 
   /** Returns the steps of each view by event time, by ascending view id. */
@@ -147,7 +184,7 @@ public final class WindowTable {
   public Optional<EventSteps> findEventSteps(OutputId outputId) {
     return eventSteps.isEmpty()
         ? Optional.empty()
-        : findOutput(outputId).flatMap(OutputState::findEventSteps);
+        : findOutput(outputId).flatMap(OutputProgress::findEventSteps);
   }
 
   public Optional<Watermark> findWatermark(int tableId) {
@@ -190,7 +227,7 @@ public final class WindowTable {
 
   /** Returns the rows of a keyed table. */
   public Optional<TableLog> findTableLog(int tableId) {
-    return Optional.ofNullable(keyedTables.get(tableId)).flatMap(OutputState::findTableLog);
+    return Optional.ofNullable(keyedTables.get(tableId)).flatMap(OutputProgress::findTableLog);
   }
 
   public List<TableLog> listTableLogs() {
@@ -202,7 +239,7 @@ public final class WindowTable {
     return Stream.of(
             stateLogs.stream().map(StateLog::findCompaction),
             listTableLogs().stream().map(TableLog::findCompaction),
-            collectors.getOutputs().values().stream().map(OutputState::findCompaction))
+            collectors.getOutputs().values().stream().map(OutputProgress::findCompaction))
         .flatMap(compactions -> compactions.flatMap(Optional::stream))
         .toList();
   }
@@ -219,7 +256,7 @@ public final class WindowTable {
 
   /** Returns the start of an output's first window that is not published. */
   public Optional<Long> findNextWindowStart(OutputId outputId) {
-    return findOutput(outputId).map(OutputState::getNextWindowStart);
+    return findOutput(outputId).map(OutputProgress::getNextWindowStart);
   }
 
   /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
@@ -286,7 +323,7 @@ public final class WindowTable {
   /** Returns the first time after {@code timeMillis} at which a window ends. */
   public long getNextBoundary(long timeMillis) {
     long boundary = Long.MAX_VALUE;
-    for (OutputState output : listOutputs()) {
+    for (OutputProgress output : listOutputs()) {
       // Nobody waits for a window of a keyed table that has no changes.
       if (output.isByArrivalTime()
           && (output.findTableLog().isEmpty() || !output.getPendingWindows().isEmpty())) {
@@ -296,11 +333,11 @@ public final class WindowTable {
     return boundary;
   }
 
-  Optional<OutputState> findOutput(OutputId outputId) {
+  Optional<OutputProgress> findOutput(OutputId outputId) {
     return Optional.ofNullable(getOutputsLike(outputId).get(outputId.definitionId()));
   }
 
-  private Map<Integer, OutputState> getOutputsLike(OutputId outputId) {
+  private Map<Integer, OutputProgress> getOutputsLike(OutputId outputId) {
     return switch (outputId) {
       case OutputId.Rows(int id) when Collector.getViewId(id) != id -> collectors.getOutputs();
       case OutputId.Rows(int id) -> keyedTables.containsKey(id) ? keyedTables : views;
@@ -308,12 +345,12 @@ public final class WindowTable {
     };
   }
 
-  private void putOutput(OutputState output) {
+  private void putOutput(OutputProgress output) {
     if (output.findCollectedLog().isPresent()) {
       collectors.addOutput(output);
       return;
     }
-    Map<Integer, OutputState> outputs =
+    Map<Integer, OutputProgress> outputs =
         output.findTableLog().isPresent() ? keyedTables : getOutputsLike(output.getId());
     outputs.put(output.getId().definitionId(), output);
   }
@@ -338,8 +375,8 @@ public final class WindowTable {
         .isPresent();
   }
 
-  List<OutputState> listOutputs() {
-    List<OutputState> outputs = new ArrayList<>(deadLetters.values());
+  List<OutputProgress> listOutputs() {
+    List<OutputProgress> outputs = new ArrayList<>(deadLetters.values());
     outputs.addAll(keyedTables.values());
     outputs.addAll(views.values());
     outputs.addAll(collectors.getOutputs().values());
@@ -384,14 +421,14 @@ public final class WindowTable {
         addOutput(
             new OutputId.DeadLetters(table.id()),
             table.name(),
-            OutputState.Version.forDeadLetters(table, settings),
+            OutputProgress.Version.forDeadLetters(table, settings),
             nowMillis);
         if (table.isKeyed()) {
           ViewDefinition view = RowView.create(table);
           addOutput(
               view.getOutputId(),
               view.name(),
-              OutputState.Version.forView(view, settings),
+              OutputProgress.Version.forView(view, settings),
               nowMillis);
           findOutput(view.getOutputId()).orElseThrow().setLostHistory(results.getLostHistory());
         }
@@ -404,7 +441,7 @@ public final class WindowTable {
         catalog.views().stream().filter(view -> !views.containsKey(view.id())).toList();
     for (ViewDefinition view : catalog.views()) {
       if (!views.containsKey(view.id())) {
-        OutputState.Version version = OutputState.Version.forView(view, settings);
+        OutputProgress.Version version = OutputProgress.Version.forView(view, settings);
         if (view.isDerived()) {
           innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
         } else if (view.window().isByEventTime()) {
@@ -426,7 +463,7 @@ public final class WindowTable {
       }
     }
     tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
-    for (OutputState output : List.copyOf(keyedTables.values())) {
+    for (OutputProgress output : List.copyOf(keyedTables.values())) {
       if (isDropped(output)) {
         keyedTables.remove(output.getId().definitionId());
         output.getPendingWindows().values().forEach(this::discard);
@@ -434,7 +471,7 @@ public final class WindowTable {
       }
     }
     List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
-    for (OutputState output : List.copyOf(views.values())) {
+    for (OutputProgress output : List.copyOf(views.values())) {
       int viewId = output.getId().definitionId();
       if (output.findInnerRole().isEmpty() && !viewIds.contains(viewId)) {
         if (entryVersion > 4) {
@@ -468,12 +505,13 @@ public final class WindowTable {
   private void startView(
       ViewDefinition view, ClusterSettings settings, long nowMillis, int entryVersion) {
     OutputId outputId = view.getOutputId();
-    OutputState.Version version = OutputState.Version.forView(view, settings);
+    OutputProgress.Version version = OutputProgress.Version.forView(view, settings);
     TableDefinition table = catalog.findTable(view.tableId()).orElseThrow();
     TableInput input = Objects.requireNonNull(tables.get(table.id()));
     if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
       putOutput(
-          OutputState.create(outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
+          OutputProgress.create(
+              outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
       long startMillis = findNextWindowStart(outputId).orElseThrow();
       input
           .getViewColumns()
@@ -508,9 +546,9 @@ public final class WindowTable {
    */
   public List<Command> listVersionRepairs() {
     List<Command> repairs = new ArrayList<>();
-    for (OutputState output : views.values()) {
+    for (OutputProgress output : views.values()) {
       for (PendingWindow window : output.getPendingWindows().values()) {
-        OutputState.Version scheduled = output.getVersion(window.startMillis());
+        OutputProgress.Version scheduled = output.getVersion(window.startMillis());
         if (!scheduled.isDerived()
             && scheduled.tableId() != window.tableId()
             && window instanceof ViewWindow viewWindow) {
@@ -531,13 +569,13 @@ public final class WindowTable {
 
   boolean restoreVersion(Command.RestoreWindowVersion command, ClusterSettings settings) {
     ViewDefinition view = command.view();
-    OutputState output = views.get(view.id());
+    OutputProgress output = views.get(view.id());
     if (output == null
         || !(output.getPendingWindows().get(command.startMillis()) instanceof ViewWindow window)
         || output.getVersion(command.startMillis()).windowMillis() != view.windowMillis()) {
       return false;
     }
-    OutputState.Version version = OutputState.Version.forView(view, settings);
+    OutputProgress.Version version = OutputProgress.Version.forView(view, settings);
     output.insertVersion(command.startMillis(), version);
     for (PendingInterval interval : window.streamIntervals().toList()) {
       boolean keepsResults =
@@ -556,18 +594,18 @@ public final class WindowTable {
    * interval that this changes starts a new generation, so that no result mixes two versions.
    */
   void rebindFunctions(int viewId) {
-    OutputState output = findOutput(new OutputId.Rows(viewId)).orElseThrow();
+    OutputProgress output = findOutput(new OutputId.Rows(viewId)).orElseThrow();
     if (output.getVersions().size() == 1 && output.findCollectedLog().isEmpty()) {
       return;
     }
     // A collector gets the functions of its view.
-    OutputState owner = Objects.requireNonNull(views.get(Collector.getViewId(viewId)));
+    OutputProgress owner = Objects.requireNonNull(views.get(Collector.getViewId(viewId)));
     var rebinder = new FunctionRebinder(owner.getLatestVersion().getValue().view().orElseThrow());
     if (!output.rebindVersions(rebinder)) {
       return;
     }
     for (PendingWindow window : output.getPendingWindows().values()) {
-      OutputState.Version version = output.getVersion(window.startMillis());
+      OutputProgress.Version version = output.getVersion(window.startMillis());
       if (window instanceof ViewWindow viewWindow
           && !version.view().orElseThrow().equals(viewWindow.view())) {
         window
@@ -609,13 +647,13 @@ public final class WindowTable {
   }
 
   /** The first window is the earliest that has not ended and that no existing slice overlaps. */
-  private void addOutput(OutputId id, String name, OutputState.Version version, long nowMillis) {
+  private void addOutput(OutputId id, String name, OutputProgress.Version version, long nowMillis) {
     long earliestStart =
         Objects.requireNonNull(tables.get(version.tableId())).getEarliestSwitchMillis();
-    putOutput(OutputState.create(id, name, version, earliestStart, nowMillis));
+    putOutput(OutputProgress.create(id, name, version, earliestStart, nowMillis));
   }
 
-  private void dropView(OutputState output, StateListener listener) {
+  private void dropView(OutputProgress output, StateListener listener) {
     int viewId = output.getId().definitionId();
     tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(viewId, 0));
     results.dropStream(viewId);
@@ -632,7 +670,7 @@ public final class WindowTable {
     innerViews.listFamily(output).forEach(this::removeView);
   }
 
-  private void removeView(OutputState output) {
+  private void removeView(OutputProgress output) {
     output
         .findEventSteps()
         .ifPresent(steps -> List.copyOf(steps.getLogs()).forEach(this::removeCollector));
@@ -697,7 +735,7 @@ public final class WindowTable {
    * view can add to it.
    */
   void discardLostDeadLetters(LongPredicate isLost) {
-    for (OutputState output : deadLetters.values()) {
+    for (OutputProgress output : deadLetters.values()) {
       if (isDropped(output)) {
         for (PendingWindow window : List.copyOf(output.getPendingWindows().values())) {
           if (window.getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters)
@@ -742,7 +780,7 @@ public final class WindowTable {
     long start = input.getLastSliceEnd();
     long end = Long.MAX_VALUE;
     List<ViewDefinition> activeViews = new ArrayList<>();
-    for (OutputState output : listOutputs()) {
+    for (OutputProgress output : listOutputs()) {
       if (output.isByArrivalTime() && output.readsTable(tableId)) {
         start = Math.max(start, output.getWindowStart(nowMillis));
         end = Math.min(end, getSliceEnd(output, nowMillis));
@@ -754,12 +792,12 @@ public final class WindowTable {
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
-    long watermarkMillis = input
-        .getWatermark().pinInSlice(plan.table(), end);
-    return new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel()).withWatermark(watermarkMillis);
+    long watermarkMillis = input.getWatermark().pinInSlice(plan.table(), end);
+    return new Slice(plan, start, end, isVersion3, featureLevels.getCommittedLevel())
+        .withWatermark(watermarkMillis);
   }
 
-  private static long getSliceEnd(OutputState output, long nowMillis) {
+  private static long getSliceEnd(OutputProgress output, long nowMillis) {
     long windowEnd = output.getWindowEnd(nowMillis);
     boolean isView = output.getId() instanceof OutputId.Rows;
     for (long leadMillis : EARLY_SLICE_LEAD_MILLIS) {
@@ -780,7 +818,7 @@ public final class WindowTable {
     if (table != null) {
       table.setOpenSlice(slice);
     }
-    for (OutputState output : listOutputs()) {
+    for (OutputProgress output : listOutputs()) {
       if (output.takesInput(slice.tableId(), slice.startMillis())
           && output
               .findStateLog()
@@ -852,7 +890,7 @@ public final class WindowTable {
         boolean isDerived = window.view().isDerived();
         int tableId =
             isDerived ? innerViews.getTableId(window.outputId().definitionId()) : window.tableId();
-        OutputState output = Objects.requireNonNull(deadLetters.get(tableId));
+        OutputProgress output = Objects.requireNonNull(deadLetters.get(tableId));
         ((DeadLetterWindow)
                 output.getOrCreateWindow(
                     isDerived ? nowMillis : interval.endMillis() - 1, keyGroups.get()))
@@ -869,7 +907,7 @@ public final class WindowTable {
   boolean reopenDeadLetters() {
     boolean hasReopened = false;
     for (Slice slice : slices) {
-      OutputState output = deadLetters.get(slice.tableId());
+      OutputProgress output = deadLetters.get(slice.tableId());
       if (output != null && slice.lacksDeadLetterWindow()) {
         hasReopened = true;
         slice.removeCompleteViews();
@@ -883,7 +921,7 @@ public final class WindowTable {
    * The rows join the oldest unpublished window, or else the last ended one, which has no input.
    */
   boolean appendDeadLetters(Command.AppendDeadLetters rows, long nowMillis) {
-    OutputState output = deadLetters.get(rows.tableId());
+    OutputProgress output = deadLetters.get(rows.tableId());
     if (output == null) {
       return false;
     }
@@ -916,14 +954,14 @@ public final class WindowTable {
                           chunks,
                           nowMillis)));
     }
-    for (OutputState output : keyedTables.values()) {
+    for (OutputProgress output : keyedTables.values()) {
       publishWindows(output, nowMillis, listener);
       output
           .findTableLog()
           .orElseThrow()
           .update(chunks, getMinVersionMillis(output.getId().definitionId(), nowMillis));
     }
-    for (OutputState output : collectors.getOutputs().values()) {
+    for (OutputProgress output : collectors.getOutputs().values()) {
       publishWindows(output, nowMillis, listener);
     }
     for (EventSteps steps : eventSteps) {
@@ -934,13 +972,13 @@ public final class WindowTable {
       steps.seal(findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.
-    for (OutputState output : isVersion3 ? listOutputs() : orderedViews) {
+    for (OutputProgress output : isVersion3 ? listOutputs() : orderedViews) {
       output
           .findDerivedInput()
           .ifPresent(input -> input.readFinishedWindows(new InnerRowReader(nowMillis, listener)));
       publishWindows(output, nowMillis, listener);
     }
-    List<OutputState> endedViews =
+    List<OutputProgress> endedViews =
         orderedViews.stream()
             .filter(view -> view.getNextWindowStart() >= view.getEndMillis())
             .toList();
@@ -948,7 +986,7 @@ public final class WindowTable {
       endedViews.forEach(this::removeView);
       indexViews();
     }
-    for (OutputState output : deadLetters.values()) {
+    for (OutputProgress output : deadLetters.values()) {
       publishWindows(output, nowMillis, listener);
     }
     stateLogs.forEach(log -> log.update(chunks));
@@ -975,7 +1013,7 @@ public final class WindowTable {
   /** Returns the earliest version of a keyed table that a window, also of a new view, can join. */
   private long getMinVersionMillis(int tableId, long nowMillis) {
     long minMillis = Lookup.getVersionMillis(nowMillis);
-    for (OutputState view : joiningViews) {
+    for (OutputProgress view : joiningViews) {
       long versionMillis =
           Math.min(
               Lookup.getVersionMillis(view.getWindowEnd(view.getNextWindowStart())),
@@ -997,14 +1035,14 @@ public final class WindowTable {
 
   /** Returns the columns that views and their unpublished windows join before the aggregate. */
   public List<Projection> listProjections() {
-    return joiningViews.stream().flatMap(OutputState::streamProjections).distinct().toList();
+    return joiningViews.stream().flatMap(OutputProgress::streamProjections).distinct().toList();
   }
 
-  private boolean isDropped(OutputState tableOutput) {
+  private boolean isDropped(OutputProgress tableOutput) {
     return !tables.containsKey(tableOutput.getId().definitionId());
   }
 
-  private void publishWindows(OutputState output, long nowMillis, StateListener listener) {
+  private void publishWindows(OutputProgress output, long nowMillis, StateListener listener) {
     long openStart = output.getWindowStart(output.getClockMillis(nowMillis));
     Optional<TableLog> tableLog = output.findTableLog();
     Optional<CollectedLog> collectedLog = output.findCollectedLog();
@@ -1048,7 +1086,7 @@ public final class WindowTable {
    * Creates the intervals that have no slices, and returns the start of the first unpublished
    * window.
    */
-  private long createSteps(OutputState output, long nowMillis) {
+  private long createSteps(OutputProgress output, long nowMillis) {
     output
         .findEventSteps()
         .ifPresentOrElse(
@@ -1060,7 +1098,7 @@ public final class WindowTable {
 
   /** The results of an inner view go to its reader instead. */
   private void publishResults(
-      OutputState output,
+      OutputProgress output,
       long windowCount,
       List<List<Command.CommitResult>> groups,
       long nowMillis,
@@ -1102,7 +1140,7 @@ public final class WindowTable {
     }
 
     @Override
-    public long skipInput(OutputState output, long timeMillis, long recordCount) {
+    public long skipInput(OutputProgress output, long timeMillis, long recordCount) {
       PendingWindow window = output.getOrCreateWindow(timeMillis, keyGroups.get());
       PendingInterval interval = window.getOrCreateInterval(timeMillis);
       window.addReleasedRecords(recordCount);
@@ -1152,7 +1190,7 @@ public final class WindowTable {
     reader
         .readList(
             input ->
-                OutputState.readFrom(input, catalog, keyGroups.get(), results.getLostHistory()))
+                OutputProgress.readFrom(input, catalog, keyGroups.get(), results.getLostHistory()))
         .forEach(this::putOutput);
     indexViews();
     List<TablePlan> plans = SlicePlanCodec.readPlans(catalog, reader);
@@ -1184,7 +1222,7 @@ public final class WindowTable {
     droppedOffsets.writeTo(writer);
     writer.writeVarInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(writer.writeVarInt(tableId)));
-    writer.writeList(listOutputs(), OutputState::writeTo);
+    writer.writeList(listOutputs(), OutputProgress::writeTo);
     List<TablePlan> plans = slices.stream().map(Slice::plan).distinct().toList();
     SlicePlanCodec.writePlans(plans, catalog, writer);
     writer.writeVarInt(slices.size());

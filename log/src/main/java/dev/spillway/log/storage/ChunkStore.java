@@ -1,12 +1,10 @@
 package dev.spillway.log.storage;
 
-import dev.spillway.log.state.ChunkDescriptor;
-
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.ChunkTable;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;

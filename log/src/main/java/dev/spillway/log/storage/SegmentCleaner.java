@@ -1,6 +1,6 @@
 package dev.spillway.log.storage;
 
-import dev.spillway.log.state.CursorMap;
+import dev.spillway.log.state.collection.CursorMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;

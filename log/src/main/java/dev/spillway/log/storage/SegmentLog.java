@@ -1,9 +1,9 @@
 package dev.spillway.log.storage;
 
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.CursorMap;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.collection.CursorMap;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;

@@ -9,7 +9,7 @@ import dev.spillway.log.consensus.message.LogSummary;
 import dev.spillway.log.consensus.message.MemberAddresses;
 import dev.spillway.log.consensus.store.LogPosition;
 import dev.spillway.log.consensus.store.VoterId;
-import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.transport.Address;
 import java.util.List;
 import java.util.Map;

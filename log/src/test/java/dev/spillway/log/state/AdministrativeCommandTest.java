@@ -3,6 +3,9 @@ package dev.spillway.log.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.log.state.command.CatalogChange;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.result.PublishedWindows;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -4,6 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.SequencerEntry;
+import dev.spillway.log.state.result.ArchiveContent;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultArchive;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultIndex;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;

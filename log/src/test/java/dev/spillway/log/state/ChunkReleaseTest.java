@@ -2,6 +2,12 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.ResultHeader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,11 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.FeatureRange;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.transport.Address;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -5,7 +5,9 @@ import static dev.spillway.log.state.SequencerFixture.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import org.junit.jupiter.api.Test;
 
 class InputPlansTest {

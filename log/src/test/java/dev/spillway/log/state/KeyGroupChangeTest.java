@@ -3,6 +3,15 @@ package dev.spillway.log.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.ViewWindow;
 import dev.spillway.transport.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.command.Command;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,14 @@ import static dev.spillway.log.state.SequencerFixture.createView;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.result.OffsetGap;
+import dev.spillway.log.state.result.ResultStream;
+import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.transport.Address;
 import java.time.Instant;
 import java.util.List;

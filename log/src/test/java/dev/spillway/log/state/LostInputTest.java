@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.spillway.log.state.LostInput.DamagedWindow;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.PendingInterval;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

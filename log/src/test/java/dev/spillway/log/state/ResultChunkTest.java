@@ -2,7 +2,11 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.PublishedWindows.Chunk;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows.Chunk;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

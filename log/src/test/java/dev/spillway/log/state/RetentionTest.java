@@ -5,6 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.command.SequencerEntry;
+import dev.spillway.log.state.input.InputBatch;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.result.ResultStream;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.PendingInterval;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +37,7 @@ class RetentionTest {
 
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex index = new ResultIndex(chunks);
-  private final Map<Integer, OutputState> outputs = new HashMap<>();
+  private final Map<Integer, OutputProgress> outputs = new HashMap<>();
   private ClusterSettings settings = new ClusterSettings(1, 1, DAY_MILLIS, 100 * MEBIBYTE);
   private long lastChunkId;
 
@@ -277,14 +294,14 @@ class RetentionTest {
     if (outputId > 0 && index.findStream(outputId).isEmpty()) {
       index.createStream(outputId, 1);
     }
-    OutputState output =
+    OutputProgress output =
         outputs.computeIfAbsent(
             outputId,
             _ ->
-                new OutputState(
+                new OutputProgress(
                     OutputId.decode(outputId),
                     "output",
-                    new OutputState.Version(1, 1000, 1, Optional.empty(), List.of(), List.of()),
+                    new OutputProgress.Version(1, 1000, 1, Optional.empty(), List.of(), List.of()),
                     0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);

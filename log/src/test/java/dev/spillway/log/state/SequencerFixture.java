@@ -8,6 +8,21 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.FeatureRange;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.command.SequencerEntry;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.transport.Address;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,14 +32,14 @@ import java.util.Optional;
 
 /** Drives one state, and checks after every entry that a copy restored from a snapshot agrees. */
 public final class SequencerFixture {
-  static final int TABLE_ID = 1;
-  static final TableDefinition TABLE =
+  public static final int TABLE_ID = 1;
+  public static final TableDefinition TABLE =
       new TableDefinition(TABLE_ID, "events", "", false, List.of(), List.of());
 
   public final SequencerState state = new SequencerState();
   final List<AppendResult> outcomes = new ArrayList<>();
-  long timeMillis = 1_000_000;
-  int entryVersion = SequencerEntry.VERSION;
+  public long timeMillis = 1_000_000;
+  public int entryVersion = SequencerEntry.VERSION;
   private final long[] counters = new long[ProposalKind.COUNT];
   private int incarnation = 1;
 
@@ -58,11 +73,11 @@ public final class SequencerFixture {
         List.of());
   }
 
-  static ViewDefinition createView(int id, long windowMillis) {
+  public static ViewDefinition createView(int id, long windowMillis) {
     return createView(id, TABLE_ID, windowMillis);
   }
 
-  static ViewDefinition createView(int id, int tableId, long windowMillis) {
+  public static ViewDefinition createView(int id, int tableId, long windowMillis) {
     return createView(id, "view" + id, tableId, windowMillis);
   }
 
@@ -83,13 +98,13 @@ public final class SequencerFixture {
         List.of());
   }
 
-  void setViews(ViewDefinition... views) {
+  public void setViews(ViewDefinition... views) {
     applyAsLeader(
         new Command.UpdateCatalog(
             state.getCatalogVersion(), new Catalog(99, List.of(TABLE), List.of(views), List.of())));
   }
 
-  void applyAsLeader(Command command) {
+  public void applyAsLeader(Command command) {
     apply(List.of(Proposal.create(ProposalId.LEADER, command)));
   }
 
@@ -99,7 +114,7 @@ public final class SequencerFixture {
   }
 
   /** Advances the time without a gap. */
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long endMillis = timeMillis + duration.toMillis();
     while (timeMillis < endMillis) {
       advanceTo(Math.min(endMillis, timeMillis + 10_000));
@@ -107,7 +122,7 @@ public final class SequencerFixture {
   }
 
   /** Registers another node, which proposes everything from now on. */
-  void changeNode() {
+  public void changeNode() {
     Address address = new Address("localhost", 1);
     NodeAddresses addresses = new NodeAddresses(address, address, address);
     applyAsLeader(new Command.Register(incarnation, 1, 0, addresses));
@@ -119,7 +134,7 @@ public final class SequencerFixture {
     Arrays.fill(counters, 0);
   }
 
-  long allocateId(ProposalKind kind) {
+  public long allocateId(ProposalKind kind) {
     return ProposalId.create(incarnation, kind, ++counters[kind.getIndex()]);
   }
 
@@ -127,7 +142,7 @@ public final class SequencerFixture {
     return append(new BatchDescriptor(TABLE_ID, 0, key, recordCount, digest, 100));
   }
 
-  AppendResult append(BatchDescriptor batch) {
+  public AppendResult append(BatchDescriptor batch) {
     return append(batch, state.getCatalogVersion());
   }
 
@@ -145,7 +160,7 @@ public final class SequencerFixture {
   }
 
   /** Returns the id of the result's chunk. */
-  long commitResult(int outputId, long windowStart, int rowCount, long recordCount) {
+  public long commitResult(int outputId, long windowStart, int rowCount, long recordCount) {
     return commitResult(outputId, windowStart, rowCount, recordCount, 0);
   }
 
@@ -170,18 +185,18 @@ public final class SequencerFixture {
   }
 
   /** Publishes the current window of a view with 1 s windows, and returns its result's chunk. */
-  long publishWindow(int viewId, int rowCount) {
+  public long publishWindow(int viewId, int rowCount) {
     long startMillis = timeMillis;
     append(ProducerKey.ANONYMOUS, 1, 0);
     advanceTo(startMillis + 1000);
     return commitResult(viewId, startMillis, rowCount, 1);
   }
 
-  List<PublishedWindows> getPublished(int streamId) {
+  public List<PublishedWindows> getPublished(int streamId) {
     return state.getResults().findStream(streamId).orElseThrow().getEntries();
   }
 
-  void apply(List<Proposal> proposals) {
+  public void apply(List<Proposal> proposals) {
     SequencerEntry entry =
         SequencerEntry.decode(new SequencerEntry(entryVersion, timeMillis, proposals).encode());
     SequencerState restored = SequencerState.decodeSnapshot(state.encodeSnapshot());

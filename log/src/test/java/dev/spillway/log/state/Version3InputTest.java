@@ -6,6 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.SequencerEntry;
+import dev.spillway.log.state.window.Slice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -10,6 +10,13 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.command.Stall;
+import dev.spillway.log.state.window.ViewWindow;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -108,7 +115,8 @@ class WaitingViewsTest {
 
     log.applyAsLeader(MARK);
     reportStall(false);
-    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 7)).contains(new Command.Barrier());
+    assertThat(SkipCommands.findSkipCommand(log.state, OLD_VIEW, 0, 7))
+        .contains(new Command.Barrier());
   }
 
   /** Each of the ten chunks has 100 bytes. */

@@ -1,11 +1,20 @@
 package dev.spillway.log.state;
 
-import static dev.spillway.log.state.ProducerKey.ANONYMOUS;
 import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
 import static dev.spillway.log.state.SequencerFixture.createView;
+import static dev.spillway.log.state.command.ProducerKey.ANONYMOUS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.window.Slice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,14 +1,14 @@
 package dev.spillway.server.api;
 
-import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.LostInput.DamagedWindow;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PlacementReport;
-import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.Stall;
 import dev.spillway.log.state.UnavailableData;
-import dev.spillway.log.state.Watermark;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.command.Stall;
+import dev.spillway.log.state.input.Watermark;
+import dev.spillway.log.state.producer.Deduplication;
 import java.util.List;
 import java.util.Optional;
 

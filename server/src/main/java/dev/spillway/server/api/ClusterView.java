@@ -2,9 +2,9 @@ package dev.spillway.server.api;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.Leadership;
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.KeyGroupOwners;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.membership.KeyGroupOwners;
+import dev.spillway.log.state.membership.Membership;
 import java.util.Map;
 
 /**

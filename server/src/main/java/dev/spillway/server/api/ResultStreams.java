@@ -1,7 +1,7 @@
 package dev.spillway.server.api;
 
-import dev.spillway.log.state.DeletedRows.Deletion;
-import dev.spillway.log.state.OffsetGap;
+import dev.spillway.log.state.result.DeletedRows.Deletion;
+import dev.spillway.log.state.result.OffsetGap;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;

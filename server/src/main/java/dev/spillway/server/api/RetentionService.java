@@ -1,7 +1,7 @@
 package dev.spillway.server.api;
 
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

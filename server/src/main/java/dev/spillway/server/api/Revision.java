@@ -1,7 +1,7 @@
 package dev.spillway.server.api;
 
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Command;
 import java.util.List;
 
 /**

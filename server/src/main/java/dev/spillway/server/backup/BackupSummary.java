@@ -1,7 +1,7 @@
 package dev.spillway.server.backup;
 
-import dev.spillway.log.state.ChunkDescriptor;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ChunkDescriptor;
 import java.time.Instant;
 import java.util.List;
 

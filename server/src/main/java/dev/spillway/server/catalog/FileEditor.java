@@ -1,10 +1,10 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.sql.catalog.PlannedScript;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlFiles;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.sql.catalog.PlannedScript;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.log.LogAccess;
 import dev.spillway.worker.jar.JarCache;
 import dev.spillway.worker.protocol.JarRequest;

@@ -1,8 +1,8 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.FunctionDefinition;
-import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;

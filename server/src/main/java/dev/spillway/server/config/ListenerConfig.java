@@ -11,7 +11,7 @@ import static dev.spillway.server.config.Settings.TLS_CA_FILE;
 import static dev.spillway.server.config.Settings.TLS_CERTIFICATE_FILE;
 import static dev.spillway.server.config.Settings.TLS_KEY_FILE;
 
-import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.TlsSettings;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.SoleNodePolicy;
-import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.config.migration.EarlierMemberRecord;
 import dev.spillway.transport.Address;

@@ -5,7 +5,7 @@ import static dev.spillway.server.config.ValueParsers.createIntegerParser;
 import static dev.spillway.server.config.ValueParsers.createListParser;
 import static dev.spillway.server.config.ValueParsers.createLongParser;
 
-import dev.spillway.log.state.ClusterSettings;
+import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.transport.Address;
 import java.net.InetAddress;
 import java.nio.file.Path;

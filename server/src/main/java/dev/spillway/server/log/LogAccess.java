@@ -2,8 +2,8 @@ package dev.spillway.server.log;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.Revision;
 import dev.spillway.transport.Cancellable;

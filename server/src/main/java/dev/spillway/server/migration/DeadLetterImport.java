@@ -1,10 +1,10 @@
 package dev.spillway.server.migration;
 
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.FinalDeadLetters;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.log.LogAccess;
 import java.io.IOException;

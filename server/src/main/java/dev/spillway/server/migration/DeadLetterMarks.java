@@ -2,8 +2,8 @@ package dev.spillway.server.migration;
 
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Command.OffsetRun;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Command.OffsetRun;
 import dev.spillway.server.migration.DeadLetterImport.Input;
 import java.util.ArrayList;
 import java.util.HashMap;

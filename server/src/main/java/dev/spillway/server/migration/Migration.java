@@ -1,7 +1,7 @@
 package dev.spillway.server.migration;
 
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.catalog.AppliedFiles;

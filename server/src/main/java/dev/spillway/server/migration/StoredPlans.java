@@ -2,8 +2,8 @@ package dev.spillway.server.migration;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.catalog.CatalogService;
 import dev.spillway.server.log.LogAccess;

@@ -2,9 +2,9 @@ package dev.spillway.server.node;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.BackupHolds;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.chunk.BackupHolds;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.log.LogAccess;
 import dev.spillway.server.streams.ChunkSource;

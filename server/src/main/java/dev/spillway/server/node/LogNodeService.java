@@ -1,7 +1,5 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.state.SkipCommands;
-
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.runtime.WindowTimeline;
 import dev.spillway.dataflow.table.TableReader;
@@ -10,15 +8,15 @@ import dev.spillway.log.LogListener;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.SourcePosition;
-import dev.spillway.log.state.Stall;
-import dev.spillway.log.state.TimeGaps;
+import dev.spillway.log.state.SkipCommands;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.SourcePosition;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.time.TimeGaps;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;

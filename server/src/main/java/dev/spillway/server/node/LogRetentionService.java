@@ -1,10 +1,10 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.ResultHistory;
-import dev.spillway.log.state.ResultStream;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultStream;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.log.LogAccess;

@@ -1,8 +1,8 @@
 package dev.spillway.server.node;
 
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Setting;
 import dev.spillway.server.config.Settings;

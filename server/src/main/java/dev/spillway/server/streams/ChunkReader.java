@@ -1,7 +1,7 @@
 package dev.spillway.server.streams;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.PublishedWindows.Chunk;
+import dev.spillway.log.state.result.PublishedWindows.Chunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

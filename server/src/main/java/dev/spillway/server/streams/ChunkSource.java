@@ -1,6 +1,6 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.state.ProposalId;
+import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.server.api.ChunkUnavailableException;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.Scheduler;

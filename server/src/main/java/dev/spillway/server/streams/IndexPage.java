@@ -1,6 +1,6 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

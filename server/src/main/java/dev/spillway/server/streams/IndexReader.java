@@ -1,12 +1,12 @@
 package dev.spillway.server.streams;
 
-import dev.spillway.log.state.ArchiveContent;
-import dev.spillway.log.state.OffsetGap;
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.ResultArchive;
-import dev.spillway.log.state.ResultHistory;
-import dev.spillway.log.state.ResultIndex;
-import dev.spillway.log.state.ResultStream;
+import dev.spillway.log.state.result.ArchiveContent;
+import dev.spillway.log.state.result.OffsetGap;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultArchive;
+import dev.spillway.log.state.result.ResultHistory;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.result.ResultStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;

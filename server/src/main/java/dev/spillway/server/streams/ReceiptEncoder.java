@@ -2,7 +2,7 @@ package dev.spillway.server.streams;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

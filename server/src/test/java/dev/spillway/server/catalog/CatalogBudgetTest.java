@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlPlanner;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

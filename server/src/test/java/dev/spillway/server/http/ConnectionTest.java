@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.http.protocol.HttpLimits;
 import java.io.ByteArrayInputStream;
 import java.net.Socket;

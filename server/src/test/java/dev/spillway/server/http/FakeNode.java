@@ -7,22 +7,22 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Deduplication;
 import dev.spillway.log.state.InitRefusal;
-import dev.spillway.log.state.KeyGroupOwners;
 import dev.spillway.log.state.LostInput.DamagedWindow;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.NodeAddresses;
-import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PlacementReport;
-import dev.spillway.log.state.Refusal;
-import dev.spillway.log.state.SourcePosition;
-import dev.spillway.log.state.Stall;
-import dev.spillway.log.state.Watermark;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.command.SourcePosition;
+import dev.spillway.log.state.command.Stall;
+import dev.spillway.log.state.input.Watermark;
+import dev.spillway.log.state.membership.KeyGroupOwners;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.Deduplication;
 import dev.spillway.server.api.BackupService;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
@@ -166,7 +166,8 @@ final class FakeNode implements NodeService {
                     new Stall(
                         List.of(2),
                         "a model is missing",
-                        Optional.of(new Command.MarkPoisonRecord(1, 3, 17, "skipped", List.of(2)))))),
+                        Optional.of(
+                            new Command.MarkPoisonRecord(1, 3, 17, "skipped", List.of(2)))))),
             List.of(
                 new ClusterStatus.TableProducers(
                     "events",

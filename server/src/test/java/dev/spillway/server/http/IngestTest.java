@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.luben.zstd.Zstd;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.http.ingest.IngestApi;
 import java.net.http.HttpResponse;
 import java.util.Arrays;

@@ -6,7 +6,7 @@ import static dev.spillway.server.kafka.RawClient.createProduce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.DeletedRows.Deletion;
-import dev.spillway.log.state.OffsetGap;
+import dev.spillway.log.state.result.DeletedRows.Deletion;
+import dev.spillway.log.state.result.OffsetGap;
 import dev.spillway.server.api.ResultStreams;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.log.Leadership;
-import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.result.DeletedRows.Deletion;
 import dev.spillway.server.kafka.wire.ConnectionLimits;
 import java.io.IOException;
 import java.time.Duration;

@@ -6,9 +6,9 @@ import static dev.spillway.server.kafka.RawClient.createProduce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.AppendResult.Status;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -4,10 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ProducerKey;
-import dev.spillway.log.state.SourcePosition;
-import dev.spillway.log.state.SourceRange;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.SourcePosition;
+import dev.spillway.log.state.command.SourceRange;
+import dev.spillway.log.state.producer.AppendResult;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;

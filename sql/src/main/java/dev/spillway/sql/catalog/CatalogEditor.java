@@ -1,21 +1,20 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.parser.ScriptParser;
-import dev.spillway.sql.udf.FunctionReplacement;
-import dev.spillway.sql.query.QueryBinder;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.parser.SessionStatements;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.diagnostic.ScriptErrors;
-import dev.spillway.sql.udf.UserFunctions;
-import dev.spillway.sql.expression.AggregateBinder;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.AggregateBinder;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.parser.SessionStatements;
+import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.udf.FunctionReplacement;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,8 +1,5 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
@@ -10,6 +7,8 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.Scope;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;

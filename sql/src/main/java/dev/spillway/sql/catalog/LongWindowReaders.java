@@ -1,11 +1,10 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

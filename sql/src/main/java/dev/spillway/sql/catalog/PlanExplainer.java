@@ -1,10 +1,5 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.diagnostic.SizeLimit;
-import dev.spillway.sql.expression.ExpressionPrinter;
-import dev.spillway.sql.query.WindowBinder;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Distribution;
@@ -24,6 +19,10 @@ import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.stage.Stage;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.engine.stage.StageInput;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SizeLimit;
+import dev.spillway.sql.expression.ExpressionPrinter;
+import dev.spillway.sql.query.WindowBinder;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,14 +1,5 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SizeLimit;
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.query.WatermarkBinder;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-import dev.spillway.sql.diagnostic.ScriptErrors;
-import dev.spillway.sql.udf.UserFunctions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -18,6 +9,14 @@ import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.diagnostic.SizeLimit;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Types;
+import dev.spillway.sql.query.WatermarkBinder;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

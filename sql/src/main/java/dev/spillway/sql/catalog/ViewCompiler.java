@@ -1,17 +1,16 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.parser.ScriptParser;
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.query.QueryBinder;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.udf.UserFunctions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -99,7 +98,8 @@ public record ViewCompiler(UserFunctions userFunctions) {
     }
   }
 
-  public Optional<ViewDefinition> tryCompile(ViewDefinition view, TableDefinition table, Catalog catalog) {
+  public Optional<ViewDefinition> tryCompile(
+      ViewDefinition view, TableDefinition table, Catalog catalog) {
     PlanningBudget.checkTime();
     try {
       return Optional.of(compileAgainst(view, table, catalog));

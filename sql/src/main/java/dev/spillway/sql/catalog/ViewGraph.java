@@ -1,11 +1,10 @@
 package dev.spillway.sql.catalog;
 
-import dev.spillway.sql.parser.ScriptParser;
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.parser.References;
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.parser.References;
+import dev.spillway.sql.parser.ScriptParser;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

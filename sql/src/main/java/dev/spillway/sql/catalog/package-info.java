@@ -1,4 +1,5 @@
 /**
- * Applies DDL statements to a catalog, compiles the views that depend on a change again, and explains plans. Start at {@code CatalogEditor}.
+ * Applies DDL statements to a catalog, compiles the views that depend on a change again, and
+ * explains plans. Start at {@code CatalogEditor}.
  */
 package dev.spillway.sql.catalog;

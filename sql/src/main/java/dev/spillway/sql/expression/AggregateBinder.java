@@ -1,11 +1,5 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.function.Arguments;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
@@ -16,6 +10,11 @@ import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Arguments;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
+import dev.spillway.sql.function.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

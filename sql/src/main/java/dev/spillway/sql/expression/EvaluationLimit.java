@@ -1,14 +1,13 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.function.Patterns;
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.LengthBound;
 import dev.spillway.engine.plan.PatternSize;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.regex.ParsedRegex;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Patterns;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

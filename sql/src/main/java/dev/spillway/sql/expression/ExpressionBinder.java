@@ -1,18 +1,5 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.function.Literals;
-import dev.spillway.sql.diagnostic.SizeLimit;
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.function.JsonPath;
-import dev.spillway.sql.function.TimeFunctions;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.function.LogicFunctions;
-import dev.spillway.sql.function.Arguments;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-import dev.spillway.sql.udf.UserFunctions;
-import dev.spillway.sql.function.StringFunctions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -22,11 +9,22 @@ import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SizeLimit;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Arguments;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
+import dev.spillway.sql.function.JsonPath;
+import dev.spillway.sql.function.Literals;
+import dev.spillway.sql.function.LogicFunctions;
+import dev.spillway.sql.function.StringFunctions;
+import dev.spillway.sql.function.TimeFunctions;
+import dev.spillway.sql.function.Types;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -200,7 +198,8 @@ public final class ExpressionBinder {
       left = link.operand(0);
     }
     terms.addFirst(left);
-    return bindArguments(BuiltinFunctions.getName(call), List.copyOf(terms)).getAll(DataType.BOOLEAN);
+    return bindArguments(BuiltinFunctions.getName(call), List.copyOf(terms))
+        .getAll(DataType.BOOLEAN);
   }
 
   private Expression bindIn(SqlCall call) {

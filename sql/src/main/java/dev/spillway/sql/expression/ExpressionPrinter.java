@@ -1,8 +1,5 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.function.LogicFunctions;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.Expression;
@@ -19,6 +16,8 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.function.LogicFunctions;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;

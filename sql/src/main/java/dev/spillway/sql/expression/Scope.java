@@ -1,15 +1,14 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public record Scope(
     String alias, List<NamedExpression> fields, List<Column> columns, @Nullable Scope joined) {
 
-  public static Scope of(String tableName, List<Column> columns, List<NamedExpression> computedColumns) {
+  public static Scope of(
+      String tableName, List<Column> columns, List<NamedExpression> computedColumns) {
     List<NamedExpression> fields = new ArrayList<>(listMembers(columns, List.of()));
     fields.addAll(computedColumns);
     return new Scope(tableName, fields, columns, null);

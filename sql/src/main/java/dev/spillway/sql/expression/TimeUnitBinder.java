@@ -1,13 +1,5 @@
 package dev.spillway.sql.expression;
 
-import dev.spillway.sql.function.Literals;
-import dev.spillway.sql.function.TimeFunctions;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.function.Arguments;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-import dev.spillway.sql.function.IntervalUnit;
-
 import static dev.spillway.sql.function.Expressions.callBigint;
 import static dev.spillway.sql.function.Expressions.cast;
 import static dev.spillway.sql.function.Expressions.createBigint;
@@ -18,6 +10,13 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Arguments;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
+import dev.spillway.sql.function.IntervalUnit;
+import dev.spillway.sql.function.Literals;
+import dev.spillway.sql.function.TimeFunctions;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIntervalQualifier;

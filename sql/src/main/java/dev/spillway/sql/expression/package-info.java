@@ -1,4 +1,5 @@
 /**
- * Resolves the names in scalar expressions and aggregate calls, checks their types and lowers them to the plan model. Start at {@code ExpressionBinder}.
+ * Resolves the names in scalar expressions and aggregate calls, checks their types and lowers them
+ * to the plan model. Start at {@code ExpressionBinder}.
  */
 package dev.spillway.sql.expression;

@@ -1,11 +1,10 @@
 package dev.spillway.sql.function;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;

@@ -1,24 +1,12 @@
 package dev.spillway.sql.function;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
-import java.util.Locale;
-import org.apache.calcite.sql.SqlDataTypeSpec;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlTypeNameSpec;
-import org.apache.calcite.sql.fun.SqlCase;
-import org.apache.calcite.sql.fun.SqlLikeOperator;
-import org.apache.calcite.sql.fun.SqlLiteralChainOperator;
-import org.apache.calcite.sql.fun.SqlTrimFunction;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Call;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -109,8 +97,7 @@ public final class BuiltinFunctions {
               : minArity + (maxArity == UNBOUNDED ? " or more" : " to " + maxArity);
       throw new SqlException(
           call,
-          "the argument count of %s is %d, expected %s"
-              .formatted(getName(call), count, expected));
+          "the argument count of %s is %d, expected %s".formatted(getName(call), count, expected));
     }
   }
 

@@ -1,8 +1,7 @@
 package dev.spillway.sql.function;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;

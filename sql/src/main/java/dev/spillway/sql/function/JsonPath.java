@@ -1,10 +1,9 @@
 package dev.spillway.sql.function;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

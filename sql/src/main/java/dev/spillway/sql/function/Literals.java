@@ -1,12 +1,11 @@
 package dev.spillway.sql.function;
 
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import org.apache.calcite.sql.SqlCall;

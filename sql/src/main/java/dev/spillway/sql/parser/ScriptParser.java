@@ -1,10 +1,9 @@
 package dev.spillway.sql.parser;
 
+import dev.spillway.engine.vector.Decimals;
+import dev.spillway.sql.diagnostic.ScriptErrors;
 import dev.spillway.sql.diagnostic.SizeLimit;
 import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.diagnostic.ScriptErrors;
-
-import dev.spillway.engine.vector.Decimals;
 import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,11 +50,14 @@ public final class ScriptParser {
           .withConformance(SqlConformanceEnum.LENIENT);
 
   /**
+   * One parsed statement of a script.
+   *
    * @param text runs from the first token to the last, without the semicolon
    * @param isReplacement whether it starts with CREATE OR REPLACE, which only some nodes record
    * @param isMaterialized whether it names a MATERIALIZED VIEW, which the grammar does not have
    */
-  public record Statement(SqlNode node, String text, boolean isReplacement, boolean isMaterialized) {}
+  public record Statement(
+      SqlNode node, String text, boolean isReplacement, boolean isMaterialized) {}
 
   /** The tokens of one statement, and the offsets of its text between the adjacent semicolons. */
   private record Span(List<Token> tokens, int startOffset, int endOffset) {}

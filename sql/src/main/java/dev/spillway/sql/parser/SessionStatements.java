@@ -1,7 +1,6 @@
 package dev.spillway.sql.parser;
 
 import dev.spillway.sql.diagnostic.SqlException;
-
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

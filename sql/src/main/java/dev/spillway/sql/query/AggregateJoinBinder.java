@@ -1,10 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ColumnReference;
@@ -13,6 +8,10 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Expressions;
 import dev.spillway.sql.query.QueryBinder.Relation;
 import java.util.ArrayList;
 import java.util.List;

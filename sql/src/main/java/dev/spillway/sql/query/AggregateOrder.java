@@ -1,8 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionPrinter;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.AggregateReference;
@@ -10,6 +7,8 @@ import dev.spillway.engine.plan.Expression.Literal;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.expression.ExpressionPrinter;
+import dev.spillway.sql.function.Expressions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

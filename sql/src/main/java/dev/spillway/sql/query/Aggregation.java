@@ -1,15 +1,14 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-import dev.spillway.sql.expression.AggregateBinder;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.AggregateBinder;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

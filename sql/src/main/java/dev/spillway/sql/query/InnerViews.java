@@ -1,10 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
@@ -17,6 +12,10 @@ import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Expressions;
+import dev.spillway.sql.function.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.Expression;
@@ -12,6 +10,7 @@ import dev.spillway.engine.plan.FanOut;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

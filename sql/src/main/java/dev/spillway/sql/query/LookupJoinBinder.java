@@ -1,10 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
@@ -14,6 +9,10 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

@@ -1,14 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.parser.ScriptParser;
-import dev.spillway.sql.diagnostic.PlanningBudget;
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SizeLimit;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-import dev.spillway.sql.diagnostic.ScriptErrors;
-import dev.spillway.sql.udf.UserFunctions;
-
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.Expression;
@@ -18,6 +9,14 @@ import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.PlanningBudget;
+import dev.spillway.sql.diagnostic.ScriptErrors;
+import dev.spillway.sql.diagnostic.SizeLimit;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.parser.ScriptParser;
+import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.AggregateReference;
 import dev.spillway.engine.plan.Expression.Call;
@@ -15,6 +10,10 @@ import dev.spillway.engine.plan.RankFunction;
 import dev.spillway.engine.plan.SortKey;
 import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

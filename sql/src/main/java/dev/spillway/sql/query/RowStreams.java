@@ -1,8 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.Expression.Variable;
@@ -10,6 +7,8 @@ import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.ViewShape.RowStream;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.stage.StageGraph;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

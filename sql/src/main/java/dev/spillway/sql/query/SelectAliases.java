@@ -1,9 +1,8 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.expression.Scope;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

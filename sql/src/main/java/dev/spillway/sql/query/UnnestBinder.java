@@ -1,10 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.Scope;
-
 import static dev.spillway.sql.query.QueryBinder.removeAlias;
 
 import dev.spillway.engine.plan.DataType;
@@ -12,6 +7,10 @@ import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ElementReference.Part;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.BuiltinFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

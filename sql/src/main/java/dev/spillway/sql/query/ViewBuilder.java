@@ -1,11 +1,5 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.diagnostic.SizeLimit;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.expression.EvaluationLimit;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Lookup;
@@ -15,6 +9,11 @@ import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SizeLimit;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.EvaluationLimit;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,14 +1,13 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.function.Literals;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.IntervalUnit;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.IntervalUnit;
+import dev.spillway.sql.function.Literals;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Optional;

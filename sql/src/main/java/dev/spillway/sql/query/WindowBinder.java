@@ -1,17 +1,16 @@
 package dev.spillway.sql.query;
 
-import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.function.Literals;
-import dev.spillway.sql.function.TimeFunctions;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Expressions;
-
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.plan.Window;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.expression.ExpressionBinder;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
+import dev.spillway.sql.function.Literals;
+import dev.spillway.sql.function.TimeFunctions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;

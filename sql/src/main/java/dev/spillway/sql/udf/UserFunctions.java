@@ -1,16 +1,15 @@
 package dev.spillway.sql.udf;
 
-import dev.spillway.sql.function.Types;
-import dev.spillway.sql.function.BuiltinFunctions;
-import dev.spillway.sql.function.Arguments;
-import dev.spillway.sql.diagnostic.SqlException;
-
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
+import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.function.Arguments;
+import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Types;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -94,7 +93,8 @@ public final class UserFunctions {
   }
 
   /** Returns a definition with the present content of the configured jars. */
-  public FunctionDefinition pinToJars(SqlNode source, String name, String className, String methodName) {
+  public FunctionDefinition pinToJars(
+      SqlNode source, String name, String className, String methodName) {
     try {
       return new FunctionDefinition(name, className, methodName, jarHashes.get());
     } catch (UncheckedIOException e) {

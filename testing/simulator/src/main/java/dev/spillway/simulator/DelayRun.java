@@ -2,7 +2,7 @@ package dev.spillway.simulator;
 
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.checker.WorkCounter;
 import dev.spillway.simulator.cluster.Cluster;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator;
 
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.World;

@@ -1,8 +1,8 @@
 package dev.spillway.simulator;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.ProducerKey;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;

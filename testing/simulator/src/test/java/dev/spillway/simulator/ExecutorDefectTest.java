@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.EnumSource.Mode.EXCLUDE;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.ExecutorDefect;
 import dev.spillway.simulator.cluster.Machine;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.World;

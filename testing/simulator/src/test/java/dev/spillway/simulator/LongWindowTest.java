@@ -3,11 +3,11 @@ package dev.spillway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.PendingStage;
-import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StepWindow;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.PendingStage;
+import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;

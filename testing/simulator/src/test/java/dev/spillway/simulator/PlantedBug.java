@@ -23,7 +23,7 @@ enum PlantedBug {
 
   /** The sequencer forgets which batches it has stored. */
   NO_DEDUPLICATION(
-      "log.state.ProducerHistory",
+      "log.state.producer.ProducerHistory",
       "judge",
       prepend(code -> code.aconst_null().areturn()),
       "SingleCommit: .* committed twice"),
@@ -65,7 +65,7 @@ enum PlantedBug {
 
   /** A window has no panes, so a fault discards all its aggregation. */
   NO_PANES(
-      "log.state.ViewWindow",
+      "log.state.window.ViewWindow",
       "getOrCreateInterval",
       prepend(code -> code.aload(0).areturn()),
       "KeptProgress"),
@@ -113,7 +113,7 @@ enum PlantedBug {
       "NoStaleState"),
   /** A step closes while slices with an earlier watermark can still add to it. */
   STEP_CLOSED_BEFORE_ITS_INPUT(
-      "log.state.CollectedLog",
+      "log.state.window.CollectedLog",
       "getPendingWatermark",
       prepend(code -> code.loadConstant(Long.MAX_VALUE).lreturn()),
       "EventTimeResults",
@@ -127,14 +127,14 @@ enum PlantedBug {
       Scenario.FIRST_EVENT_TIME_SEED),
   /** The watermark follows an event from the future, instead of the arrival time. */
   FUTURE_EVENT_CLOSES_STEPS(
-      "log.state.Watermark",
+      "log.state.input.Watermark",
       "getGreatestUntil",
       prependToCall("min", code -> code.pop2().loadConstant(Long.MAX_VALUE)),
       "EventTimeResults",
       Scenario.FIRST_EVENT_TIME_SEED),
   /** A new or replaced view ignores the times of the events that arrived before it. */
   START_BEFORE_EARLIER_EVENTS(
-      "log.state.Watermark",
+      "log.state.input.Watermark",
       "getInputBoundMillis",
       prepend(code -> code.lconst_0().lreturn()),
       "EventTimeResults",
@@ -213,7 +213,7 @@ enum PlantedBug {
   private static void replaceIntervalByWindow(CodeBuilder code) {
     int slot = code.allocateLocal(TypeKind.LONG);
     code.lstore(slot);
-    String packageName = "dev.spillway.log.state";
+    String packageName = "dev.spillway.log.state.window";
     code.invokevirtual(
         ClassDesc.of(packageName, "PendingInterval"),
         "getWindow",

@@ -3,8 +3,8 @@ package dev.spillway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;

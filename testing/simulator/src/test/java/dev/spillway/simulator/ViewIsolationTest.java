@@ -3,7 +3,7 @@ package dev.spillway.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.DataflowConfig;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;

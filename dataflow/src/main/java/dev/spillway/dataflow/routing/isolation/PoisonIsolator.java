@@ -12,8 +12,8 @@ import dev.spillway.dataflow.routing.task.RoutedPlan;
 import dev.spillway.dataflow.routing.task.RouterEnvironment;
 import dev.spillway.dataflow.routing.task.Task;
 import dev.spillway.engine.TaskLimits;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Stall;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ResidentControl;
 import dev.spillway.worker.protocol.WorkerMessage.TaskFailed;
@@ -243,7 +243,8 @@ public final class PoisonIsolator {
     return attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId);
   }
 
-  private static Command.MarkPoisonRecord createMark(Task task, List<Integer> markedIds, String reason) {
+  private static Command.MarkPoisonRecord createMark(
+      Task task, List<Integer> markedIds, String reason) {
     RecordRange record = task.ranges.getFirst();
     return new Command.MarkPoisonRecord(
         task.tracker.plan.getTableId(),

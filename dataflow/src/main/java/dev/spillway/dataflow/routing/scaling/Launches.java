@@ -5,8 +5,8 @@ import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.dataflow.routing.executor.RouterMetrics;
 import dev.spillway.dataflow.runtime.Nanos;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -6,7 +6,7 @@ import dev.spillway.dataflow.routing.executor.ExecutorPool;
 import dev.spillway.dataflow.routing.executor.RemoteExecutor;
 import dev.spillway.dataflow.routing.executor.RouterMetrics;
 import dev.spillway.dataflow.routing.task.RouterEnvironment;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.worker.protocol.ExecutorRole;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing.task;
 
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing.task;
 
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 
 /** A set of input chunks, each record of which is reported in exactly one partial. */
 public interface Job {

@@ -1,6 +1,6 @@
 package dev.spillway.dataflow.routing.task;
 
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.transport.Clock;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package dev.spillway.dataflow.routing.task;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.command.Stall;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

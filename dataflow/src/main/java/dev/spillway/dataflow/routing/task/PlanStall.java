@@ -3,8 +3,8 @@ package dev.spillway.dataflow.routing.task;
 import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Stall;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +54,8 @@ public final class PlanStall {
   }
 
   /** Notes the failure of a task of one record, which {@code poisonMark} would skip. */
-  public void recordFailure(Task task, String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
+  public void recordFailure(
+      Task task, String reason, Optional<Command.MarkPoisonRecord> poisonMark) {
     if (allowsTask(task)) {
       blockingTask = task;
       setReport(reason, poisonMark);

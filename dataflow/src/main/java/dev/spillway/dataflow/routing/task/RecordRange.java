@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing.task;
 
 import dev.spillway.engine.batch.BatchRange;
-import dev.spillway.log.state.InputBatch;
+import dev.spillway.log.state.input.InputBatch;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

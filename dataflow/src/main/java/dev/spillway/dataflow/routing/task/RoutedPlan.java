@@ -7,7 +7,7 @@ import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.Stall;
+import dev.spillway.log.state.command.Stall;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;

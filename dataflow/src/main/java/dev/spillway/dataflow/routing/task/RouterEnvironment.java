@@ -2,9 +2,9 @@ package dev.spillway.dataflow.routing.task;
 
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.membership.Membership;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

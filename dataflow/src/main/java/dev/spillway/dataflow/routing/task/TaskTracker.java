@@ -1,7 +1,7 @@
 package dev.spillway.dataflow.routing.task;
 
-import dev.spillway.log.state.InputBatch;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputBatch;
+import dev.spillway.log.state.input.InputChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

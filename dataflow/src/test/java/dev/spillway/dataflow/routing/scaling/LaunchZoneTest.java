@@ -3,9 +3,9 @@ package dev.spillway.dataflow.routing.scaling;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.dataflow.routing.executor.RouterMetrics;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
-import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeAddresses;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Address;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.spillway.log.consensus.health;
 
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.transport.Clock;
 
 /**

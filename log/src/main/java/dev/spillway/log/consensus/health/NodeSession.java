@@ -1,9 +1,9 @@
 package dev.spillway.log.consensus.health;
 
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
-import dev.spillway.log.state.Incarnation;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.ProposalKind;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.membership.Incarnation;
 import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

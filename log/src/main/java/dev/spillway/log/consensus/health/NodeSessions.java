@@ -1,7 +1,7 @@
 package dev.spillway.log.consensus.health;
 
 import dev.spillway.log.consensus.message.ConsensusMessage.Heartbeat;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package dev.spillway.log.consensus.health;
 
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;

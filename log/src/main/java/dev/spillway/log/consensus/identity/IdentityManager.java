@@ -6,7 +6,7 @@ import dev.spillway.log.consensus.message.MemberAddresses;
 import dev.spillway.log.consensus.store.RaftFileStore;
 import dev.spillway.log.consensus.store.RaftImage;
 import dev.spillway.log.state.InitRefusal;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,8 +2,8 @@ package dev.spillway.log.consensus.identity;
 
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.PeerChannel;

@@ -1,9 +1,9 @@
 package dev.spillway.log.consensus.leader;
 
-import dev.spillway.log.state.IntervalId;
-import dev.spillway.log.state.PendingInterval;
-import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.WindowTable;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.window.PendingInterval;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -2,8 +2,8 @@ package dev.spillway.log.consensus.message;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.Address;
 import java.util.Map;
 import java.util.TreeMap;

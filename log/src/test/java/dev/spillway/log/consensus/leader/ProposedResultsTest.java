@@ -2,9 +2,9 @@ package dev.spillway.log.consensus.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.ProducerKey;
-import dev.spillway.log.state.ResultHeader;
 import dev.spillway.log.state.SequencerFixture;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.ResultHeader;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Proposal;
-import dev.spillway.log.state.ProposalId;
-import dev.spillway.log.state.SequencerEntry;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.command.SequencerEntry;
 import io.microraft.model.log.LogEntry;
 import java.util.List;
 import java.util.stream.IntStream;

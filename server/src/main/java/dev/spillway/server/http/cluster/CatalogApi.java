@@ -11,8 +11,8 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
-import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.SqlFile;
+import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

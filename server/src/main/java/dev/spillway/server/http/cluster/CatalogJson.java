@@ -11,7 +11,7 @@ import dev.spillway.engine.plan.NamedQuery;
 import dev.spillway.engine.plan.PrimaryKey;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.DiscardedWindows;
+import dev.spillway.log.state.window.DiscardedWindows;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.ClusterView;

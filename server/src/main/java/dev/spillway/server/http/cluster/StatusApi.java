@@ -2,12 +2,12 @@ package dev.spillway.server.http.cluster;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.NodeReport;
 import dev.spillway.log.state.PlacementReport;
-import dev.spillway.log.state.Refusal;
 import dev.spillway.log.state.UnavailableData;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.NodeReport;
+import dev.spillway.log.state.command.Refusal;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;

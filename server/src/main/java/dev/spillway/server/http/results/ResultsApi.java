@@ -3,7 +3,7 @@ package dev.spillway.server.http.results;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.LostHistory;
+import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.OffsetRange;

@@ -1,6 +1,6 @@
 package dev.spillway.server.http.results;
 
-import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.result.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams.OffsetRange;
 import dev.spillway.server.api.ResultStreams.Retention;
 import dev.spillway.server.api.ResultStreams.TimedOffset;

@@ -1,7 +1,7 @@
 package dev.spillway.server.http.results;
 
-import dev.spillway.log.state.LostHistory;
-import dev.spillway.log.state.OffsetGap;
+import dev.spillway.log.state.result.OffsetGap;
+import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Json;
 import java.util.List;

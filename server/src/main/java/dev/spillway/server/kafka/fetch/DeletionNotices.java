@@ -1,7 +1,7 @@
 package dev.spillway.server.kafka.fetch;
 
 import dev.spillway.codec.BatchFormat;
-import dev.spillway.log.state.DeletedRows.Deletion;
+import dev.spillway.log.state.result.DeletedRows.Deletion;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import java.nio.ByteBuffer;

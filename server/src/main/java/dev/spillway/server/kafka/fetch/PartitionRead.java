@@ -3,7 +3,7 @@ package dev.spillway.server.kafka.fetch;
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.UnavailableException;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.ResultStreams.FetchResult;
 import dev.spillway.server.api.ResultStreams.OffsetRange;

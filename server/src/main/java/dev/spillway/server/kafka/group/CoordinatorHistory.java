@@ -1,6 +1,6 @@
 package dev.spillway.server.kafka.group;
 
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;

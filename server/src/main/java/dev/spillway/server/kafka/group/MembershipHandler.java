@@ -2,7 +2,7 @@ package dev.spillway.server.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.produce.ProduceHandler;

@@ -1,7 +1,7 @@
 package dev.spillway.server.kafka.metadata;
 
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.server.api.ClusterView;
 import java.util.List;
 import java.util.Map;

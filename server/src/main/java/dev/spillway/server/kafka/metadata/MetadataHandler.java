@@ -1,6 +1,6 @@
 package dev.spillway.server.kafka.metadata;
 
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.kafka.wire.ApiHandler;
 import dev.spillway.server.kafka.wire.ClientSession;

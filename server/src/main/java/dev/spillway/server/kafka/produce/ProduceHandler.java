@@ -2,8 +2,8 @@ package dev.spillway.server.kafka.produce;
 
 import dev.spillway.engine.batch.RecordValues;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;

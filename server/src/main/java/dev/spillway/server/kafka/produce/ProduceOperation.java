@@ -1,7 +1,7 @@
 package dev.spillway.server.kafka.produce;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;

@@ -4,7 +4,7 @@ import dev.spillway.codec.BatchFormat;
 import dev.spillway.engine.batch.DecompressedSize;
 import dev.spillway.engine.batch.IterativeGzipInputStream;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

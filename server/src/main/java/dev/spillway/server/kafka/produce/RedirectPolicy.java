@@ -1,8 +1,8 @@
 package dev.spillway.server.kafka.produce;
 
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.ClientSession;
 import io.netty.util.Attribute;

@@ -3,8 +3,8 @@ package dev.spillway.server.kafka.produce;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -2,9 +2,9 @@ package dev.spillway.server.kafka.produce;
 
 import dev.spillway.codec.BatchFormat;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.ProducerKey;
-import dev.spillway.log.state.SourcePosition;
-import dev.spillway.log.state.SourceRange;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.SourcePosition;
+import dev.spillway.log.state.command.SourceRange;
 import dev.spillway.server.kafka.wire.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.spillway.server.kafka.produce;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.spillway.log.state.SourcePosition;
+import dev.spillway.log.state.command.SourcePosition;
 import dev.spillway.server.api.ClientSecurity.Right;
 import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.wire.ApiHandler;

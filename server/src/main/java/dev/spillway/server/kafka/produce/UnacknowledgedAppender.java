@@ -1,6 +1,6 @@
 package dev.spillway.server.kafka.produce;
 
-import dev.spillway.log.state.AppendResult;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.server.kafka.wire.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

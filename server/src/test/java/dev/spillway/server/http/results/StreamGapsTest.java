@@ -3,8 +3,8 @@ package dev.spillway.server.http.results;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.spillway.log.state.LostHistory;
-import dev.spillway.log.state.OffsetGap;
+import dev.spillway.log.state.result.OffsetGap;
+import dev.spillway.log.state.time.LostHistory;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -1,10 +1,10 @@
 package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.batch.BatchRange;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.workload.Batch;
 import java.nio.ByteBuffer;
 import java.util.List;

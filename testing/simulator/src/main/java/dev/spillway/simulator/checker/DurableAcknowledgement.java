@@ -1,8 +1,8 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.Member;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.workload.Batch;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.EventSteps;
-import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.cluster.DerivedViews;
 import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;

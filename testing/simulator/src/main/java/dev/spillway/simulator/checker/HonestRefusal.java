@@ -1,8 +1,8 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.AppendResult.Status;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;
 import java.util.Map;

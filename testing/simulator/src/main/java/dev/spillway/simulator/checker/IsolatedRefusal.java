@@ -2,8 +2,8 @@ package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.AppendResult;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.List;

@@ -1,11 +1,11 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.Pane;
-import dev.spillway.log.state.PendingWindow;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
-import dev.spillway.log.state.ViewWindow;
 import dev.spillway.log.state.WindowTable;
+import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.ViewWindow;
 import java.util.HashSet;
 import java.util.Set;
 

@@ -1,11 +1,11 @@
 package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.PendingInterval;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.Slice;
-import dev.spillway.log.state.ViewWindow;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.ViewWindow;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;

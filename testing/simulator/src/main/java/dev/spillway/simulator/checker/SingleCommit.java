@@ -1,7 +1,7 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.AppendResult.Status;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.workload.Batch;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.spillway.simulator.checker;
 
-import dev.spillway.log.state.PublishedWindows;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.StateLog;
-import dev.spillway.log.state.StateSegment;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.window.StateLog;
+import dev.spillway.log.state.window.StateSegment;
 import dev.spillway.simulator.cluster.LongView;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,8 +1,8 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.PlacementReport;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;

@@ -1,6 +1,6 @@
 package dev.spillway.simulator.cluster;
 
-import dev.spillway.log.state.NodeAddresses;
+import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedClock;
 import dev.spillway.simulator.environment.SimulatedDisk;

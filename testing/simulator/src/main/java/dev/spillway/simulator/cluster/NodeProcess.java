@@ -12,12 +12,12 @@ import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
-import dev.spillway.log.state.CoverUnit;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.ResultIndex;
-import dev.spillway.log.state.ResultStream;
-import dev.spillway.log.state.Slice;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.SliceInput;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.result.ResultStream;
+import dev.spillway.log.state.window.Slice;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.environment.DelayDistribution;
 import dev.spillway.simulator.environment.Host;
@@ -252,7 +252,7 @@ public final class NodeProcess {
     }
 
     @Override
-    public void onInputCommitted(Slice slice, CoverUnit unit, InputChunk chunk) {
+    public void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {
       recordEvent(checker -> checker.onInputCommitted(slice.tableId(), chunk));
     }
 

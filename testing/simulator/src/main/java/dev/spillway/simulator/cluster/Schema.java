@@ -5,7 +5,7 @@ import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.workload.Batch.Event;
 import dev.spillway.sql.SqlPlanner;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator.workload;
 
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.Schema;
 import java.nio.ByteBuffer;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator.workload;
 
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.World;
 import java.util.Objects;

@@ -2,9 +2,9 @@ package dev.spillway.simulator.workload;
 
 import dev.spillway.log.Leadership;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.ClusterSettings;
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.Machine;
 import dev.spillway.simulator.cluster.NodeProcess;

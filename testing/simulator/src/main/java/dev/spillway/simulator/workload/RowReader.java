@@ -1,6 +1,6 @@
 package dev.spillway.simulator.workload;
 
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.World;

@@ -1,7 +1,7 @@
 package dev.spillway.simulator.workload;
 
-import dev.spillway.log.state.PublishedWindows;
-import dev.spillway.log.state.ResultStream;
+import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.result.ResultStream;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.World;

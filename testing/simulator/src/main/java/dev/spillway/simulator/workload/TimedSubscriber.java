@@ -2,7 +2,7 @@ package dev.spillway.simulator.workload;
 
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.PublishedWindows;
+import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.NodeProcess;
 import dev.spillway.simulator.cluster.World;

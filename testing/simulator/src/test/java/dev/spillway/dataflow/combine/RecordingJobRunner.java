@@ -5,7 +5,7 @@ import dev.spillway.dataflow.routing.RouterStatus;
 import dev.spillway.dataflow.routing.task.Job;
 import dev.spillway.dataflow.routing.task.JobListener;
 import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.log.state.InputChunk;
+import dev.spillway.log.state.input.InputChunk;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.spillway.dataflow.runtime.DataflowMetrics;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.log.state.BatchDescriptor;
-import dev.spillway.log.state.InputBatch;
-import dev.spillway.log.state.InputChunk;
-import dev.spillway.log.state.ProducerKey;
-import dev.spillway.log.state.Slice;
-import dev.spillway.log.state.Slices;
+import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.input.InputBatch;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.Slices;
 import dev.spillway.sql.SqlPlanner;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;

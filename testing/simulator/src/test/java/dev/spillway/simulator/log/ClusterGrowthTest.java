@@ -6,7 +6,7 @@ import static dev.spillway.simulator.log.ClusterIdentityTest.restartAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.config.SoleNodePolicy;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.config.SoleNodePolicy;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Disk;

@@ -4,8 +4,8 @@ import static dev.spillway.simulator.log.ClusterIdentityTest.assertRefused;
 import static dev.spillway.simulator.log.ClusterIdentityTest.restartAll;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.Command;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.command.Command;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.config.LogConfig;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.simulator.environment.SimulatedProcess;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.AppendResult.Status;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

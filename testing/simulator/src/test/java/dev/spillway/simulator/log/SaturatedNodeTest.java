@@ -2,8 +2,8 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.Member;
-import dev.spillway.log.state.Membership;
+import dev.spillway.log.state.command.Member;
+import dev.spillway.log.state.membership.Membership;
 import dev.spillway.transport.PeerChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;

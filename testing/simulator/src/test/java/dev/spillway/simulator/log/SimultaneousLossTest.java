@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.Command;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.List;

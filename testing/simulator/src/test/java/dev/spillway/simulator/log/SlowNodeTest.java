@@ -3,7 +3,7 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.transport.PeerChannel;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.ChunkDescriptor;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.simulator.environment.NetworkConditions;
 import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;

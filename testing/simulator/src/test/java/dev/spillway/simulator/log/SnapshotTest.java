@@ -2,7 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.io.IOException;
 import java.nio.ByteBuffer;

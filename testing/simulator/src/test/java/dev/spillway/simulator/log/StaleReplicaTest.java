@@ -3,8 +3,8 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ProducerBatch;
-import dev.spillway.log.state.AppendResult;
-import dev.spillway.log.state.ProducerKey;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.Set;

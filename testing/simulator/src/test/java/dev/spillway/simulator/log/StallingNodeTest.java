@@ -2,7 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.Member;
+import dev.spillway.log.state.command.Member;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

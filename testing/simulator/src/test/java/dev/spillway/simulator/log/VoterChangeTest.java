@@ -3,7 +3,7 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.state.Command;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Map;

@@ -127,8 +127,8 @@ class ArchitectureTest {
     "transport, codec",
     "log,       codec transport engine.batch engine.eventtime engine.mirror engine.plan engine.stage",
     "worker,    codec transport.. engine engine.mirror engine.plan",
-    "dataflow,  codec transport engine engine.batch engine.eventtime engine.mirror engine.plan engine.running engine.spill engine.stage log log.state worker.protocol",
-    "server,    codec transport.. engine.batch engine.mirror engine.plan engine.regex engine.stage sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state dataflow.. worker..",
+    "dataflow,  codec transport engine engine.batch engine.eventtime engine.mirror engine.plan engine.running engine.spill engine.stage log log.state.. worker.protocol",
+    "server,    codec transport.. engine.batch engine.mirror engine.plan engine.regex engine.stage sql.. log log.backup log.config log.consensus.identity log.consensus.store log.state.. dataflow.. worker..",
     "testkit,   ''",
     "cli,       transport.. worker worker.launcher server.. testkit..",
   })

@@ -1,0 +1,325 @@
+package dev.spillway.log.state.catalog;
+
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.time.LostHistory;
+import dev.spillway.log.state.window.DerivedInput;
+import dev.spillway.log.state.window.InnerRole;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.WindowSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/**
+ * Starts, switches and restarts each <em>family</em>: a published view with its inner views at any
+ * depth. Each member has an {@link OutputProgress} like any view.
+ *
+ * <p>The invariant: all members start, and switch to a new version, at one time, and their running
+ * state is kept or begins again as a whole. So no window lacks an inner one, and both sides of a
+ * join cover the same time.
+ *
+ * <p>For example, a join is replaced by a plain aggregation from 12:00:10. Its two inner views end
+ * then, and are removed once they have finished their last windows.
+ */
+public final class InnerViewTable {
+  private final Map<Integer, TableInput> tables;
+  private final Map<Integer, OutputProgress> views;
+
+  public InnerViewTable(Map<Integer, TableInput> tables, Map<Integer, OutputProgress> views) {
+    this.tables = tables;
+    this.views = views;
+  }
+
+  /** Returns {@code root} and the outputs of its inner views, also of replaced ones. */
+  public List<OutputProgress> listFamily(OutputProgress root) {
+    return root.findDerivedInput().isEmpty()
+        ? List.of(root)
+        : views.values().stream().filter(view -> listReaders(view).getLast().equals(root)).toList();
+  }
+
+  /** Returns all views, each inner one before its reader, and otherwise by id. */
+  public List<OutputProgress> listInPublicationOrder() {
+    return views.values().stream()
+        .sorted(Comparator.comparingInt(view -> -listReaders(view).size()))
+        .toList();
+  }
+
+  /** Returns the table of the latest version of the family of {@code viewId}, which exists. */
+  public int getTableId(int viewId) {
+    return getLatestView(listReaders(getOutput(viewId)).getLast()).tableId();
+  }
+
+  /** Returns {@code output}, its reader, and so on up to the view that publishes. */
+  private List<OutputProgress> listReaders(OutputProgress output) {
+    List<OutputProgress> readers = new ArrayList<>(List.of(output));
+    while (readers.getLast().findInnerRole().isPresent()) {
+      readers.add(getOutput(readers.getLast().findInnerRole().orElseThrow().readerId()));
+    }
+    return readers;
+  }
+
+  /** Hands over the next windows of an inner view, with the chunks of their {@code results}. */
+  public void passToReader(
+      OutputProgress inner, long windowCount, List<List<Command.CommitResult>> results) {
+    getOutput(inner.findInnerRole().orElseThrow().readerId())
+        .findDerivedInput()
+        .orElseThrow()
+        .addWindows(
+            inner.getId().definitionId(),
+            WindowSummary.create(inner, windowCount, results),
+            results.stream().flatMap(List::stream).toList());
+  }
+
+  /** Adds the outputs of a new view that is derived. */
+  public void startFamily(
+      ViewDefinition root,
+      Catalog catalog,
+      ClusterSettings settings,
+      LostHistory lost,
+      long nowMillis) {
+    long earliestMillis = 0;
+    for (ViewDefinition scan : root.listScans()) {
+      TableDefinition table = catalog.findTable(scan.tableId()).orElseThrow();
+      earliestMillis =
+          Math.max(
+              earliestMillis,
+              root.isByEventTime()
+                  ? CollectorStart.getSafeStart(
+                      table, Objects.requireNonNull(tables.get(table.id())))
+                  : Objects.requireNonNull(tables.get(table.id())).getEarliestSwitchMillis());
+    }
+    long openMillis = root.isByEventTime() ? 0 : nowMillis;
+    long startMillis =
+        earliestMillis == 0 ? 0 : findCommonStart(root, settings, earliestMillis, openMillis);
+    for (ViewDefinition member : root.listMembers()) {
+      OutputProgress.Version version = OutputProgress.Version.forView(member, settings);
+      // Without earlier input, each has its usual bounds. Events decide where event time begins.
+      boolean hasOwnStart = startMillis == 0 && !root.isByEventTime();
+      addOutput(
+          version.withStateStart(startMillis),
+          hasOwnStart ? version.alignStart(nowMillis) : startMillis,
+          lost);
+    }
+    assignRoles(root);
+  }
+
+  /** Each outer step consists of inner ones, so the start of the outermost ends the search. */
+  private static long findCommonStart(
+      ViewDefinition root, ClusterSettings settings, long earliestMillis, long openMillis) {
+    List<ViewDefinition> members =
+        root.listMembers().stream().filter(member -> !member.window().isInherited()).toList();
+    long startMillis = earliestMillis;
+    for (ViewDefinition member : root.isByEventTime() ? List.<ViewDefinition>of() : members) {
+      OutputProgress.Version version = OutputProgress.Version.forView(member, settings);
+      startMillis = Math.max(startMillis, version.getFirstWindowStart(earliestMillis, openMillis));
+    }
+    for (long previousMillis = 0; previousMillis != startMillis; ) {
+      previousMillis = startMillis;
+      for (ViewDefinition member : members) {
+        startMillis = CollectorStart.alignFirstStart(member.window(), startMillis);
+      }
+    }
+    return startMillis;
+  }
+
+  private void addOutput(OutputProgress.Version version, long startMillis, LostHistory lost) {
+    ViewDefinition view = version.view().orElseThrow();
+    OutputProgress output =
+        new OutputProgress(view.getOutputId(), view.name(), version, startMillis);
+    output.setLostHistory(lost);
+    views.put(view.id(), output);
+  }
+
+  private void assignRoles(ViewDefinition root) {
+    for (ViewDefinition reader : root.listMembers()) {
+      for (ViewDefinition input : reader.listInputs()) {
+        getOutput(input.id()).setInnerRole(new InnerRole(reader.id(), Long.MAX_VALUE));
+      }
+    }
+  }
+
+  /**
+   * Schedules {@code root} from {@code switchMillis}, before which all versions so far start.
+   *
+   * @param hasSameScan compares the aggregates of two versions of a member that reads a table
+   */
+  void switchFamily(
+      ViewDefinition root,
+      long switchMillis,
+      ClusterSettings settings,
+      int entryVersion,
+      BiPredicate<ViewDefinition, ViewDefinition> hasSameScan) {
+    OutputProgress rootOutput = getOutput(root.id());
+    boolean keepsState =
+        root.listMembers().stream()
+            .filter(member -> member.window().hasRunningState())
+            .allMatch(member -> keepsAggregate(member, switchMillis, hasSameScan));
+    for (OutputProgress output : listFamily(rootOutput)) {
+      output
+          .findInnerRole()
+          .ifPresent(
+              role ->
+                  output.setInnerRole(
+                      new InnerRole(role.readerId(), Math.min(role.endMillis(), switchMillis))));
+    }
+    for (ViewDefinition member : root.listMembers()) {
+      OutputProgress output = views.get(member.id());
+      if (output == null) {
+        addOutput(
+            OutputProgress.Version.forView(member, settings).withStateStart(switchMillis),
+            switchMillis,
+            rootOutput.getLostHistory());
+        continue;
+      }
+      long stateStartMillis = switchMillis;
+      if (keepsState && member.window().hasRunningState()) {
+        stateStartMillis = output.getVersionBefore(switchMillis).stateStartMillis();
+      } else {
+        output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
+      }
+      output.switchVersion(
+          switchMillis,
+          switchMillis,
+          output
+              .getVersion(switchMillis - 1)
+              .createSuccessor(member, settings, entryVersion)
+              .withStateStart(stateStartMillis));
+    }
+    assignRoles(root);
+  }
+
+  /** Returns whether {@code member} aggregates the same input as before, in the same way. */
+  private boolean keepsAggregate(
+      ViewDefinition member,
+      long switchMillis,
+      BiPredicate<ViewDefinition, ViewDefinition> hasSameScan) {
+    Optional<ViewDefinition> previous = findPrevious(member, switchMillis);
+    if (previous.filter(old -> old.listInputs().size() == member.listInputs().size()).isEmpty()) {
+      return false;
+    }
+    if (!member.isDerived()) {
+      return hasSameScan.test(previous.get(), member);
+    }
+    return previous.get().hasSameAggregate(member)
+        && member.listInputs().stream()
+            .allMatch(
+                input ->
+                    keepsAggregate(input, switchMillis, hasSameScan)
+                        && findPrevious(input, switchMillis)
+                            .filter(input::hasSameSelection)
+                            .isPresent());
+  }
+
+  private Optional<ViewDefinition> findPrevious(ViewDefinition member, long switchMillis) {
+    return Optional.ofNullable(views.get(member.id()))
+        .flatMap(output -> output.getVersionBefore(switchMillis).view());
+  }
+
+  /**
+   * Returns why a family by event time cannot follow {@code next}. Each of its scans would switch
+   * at a time that follows from its own table, so only the view that publishes can change.
+   */
+  public Optional<String> findRefusalReason(Catalog current, Catalog next) {
+    for (ViewDefinition view : next.views()) {
+      ViewDefinition old = current.findView(view.id()).orElse(view);
+      if (old.isByEventTime()
+          && view.isByEventTime()
+          && (old.isDerived() || view.isDerived())
+          && current.findView(view.id()).isPresent()
+          && !(old.window().equals(view.window()) && hasSameInputs(old, view, current, next))) {
+        return Optional.of(
+            "view %s is by event time, so a replacement cannot change its window, its inner aggregations or the columns that it reads of them; give the new view another name, or drop and create it in separate scripts"
+                .formatted(view.name()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The columns of their tables may have moved, and their functions may be replaced. */
+  private static boolean hasSameInputs(
+      ViewDefinition old, ViewDefinition view, Catalog current, Catalog next) {
+    ViewDefinition rebound =
+        old.mapScans(
+            scan ->
+                CollectorTable.rebind(scan, current, next)
+                    .orElse(scan)
+                    .mapRecordExpressions(root -> rebindFunctions(root, next)));
+    return rebound.listInputs().equals(view.listInputs());
+  }
+
+  private static Expression rebindFunctions(Expression root, Catalog catalog) {
+    Expression copy = root.mapArguments(argument -> rebindFunctions(argument, catalog));
+    return copy instanceof Expression.UdfCall(var type, var function, var arguments)
+        ? new Expression.UdfCall(
+            type, catalog.findFunction(function.name()).orElse(function), arguments)
+        : copy;
+  }
+
+  /** Schedules a view by event time that is derived, and has passed {@link #findRefusalReason}. */
+  public void switchByEventTime(ViewDefinition root, ClusterSettings settings, int entryVersion) {
+    OutputProgress output = getOutput(root.id());
+    if (root.isDerived() && !getLatestView(output).equals(root)) {
+      Map.Entry<Long, OutputProgress.Version> latest = output.getLatestVersion();
+      long freeMillis = getFreeMillis(output);
+      long switchMillis =
+          freeMillis <= latest.getKey()
+              ? latest.getKey()
+              : root.window().getStepEnd(freeMillis - 1);
+      boolean keepsState = getLatestView(output).hasSameAggregate(root);
+      output.switchVersion(
+          switchMillis,
+          switchMillis,
+          latest
+              .getValue()
+              .createSuccessor(root, settings, entryVersion)
+              .withStateStart(keepsState ? latest.getValue().stateStartMillis() : switchMillis));
+    }
+  }
+
+  /** Makes the running state of the inner views of {@code join} begin again, and returns when. */
+  public long restartState(
+      ViewDefinition join, Consumer<List<Command.CommitResult>> releaseChunks) {
+    List<OutputProgress> outputs =
+        join.listMembers().stream()
+            .map(member -> views.get(member.id()))
+            .filter(Objects::nonNull)
+            .toList();
+    long freeMillis = outputs.stream().mapToLong(InnerViewTable::getFreeMillis).max().orElseThrow();
+    Window window = join.window();
+    long restartMillis = window.getStepEnd(freeMillis - 1);
+    outputs.stream()
+        .flatMap(output -> output.findStateLog().stream())
+        .forEach(log -> releaseChunks.accept(log.skipInput(restartMillis, restartMillis)));
+    return restartMillis;
+  }
+
+  /** Returns a time after all windows of {@code output} that have input or are finished. */
+  private static long getFreeMillis(OutputProgress output) {
+    long freeMillis =
+        Math.max(
+            output.getNextWindowStart(),
+            output.findDerivedInput().map(DerivedInput::getReadMillis).orElse(0L));
+    return output.getPendingWindows().isEmpty()
+        ? freeMillis
+        : Math.max(freeMillis, output.getPendingWindows().lastEntry().getValue().endMillis());
+  }
+
+  private OutputProgress getOutput(int viewId) {
+    return Objects.requireNonNull(views.get(viewId));
+  }
+
+  private static ViewDefinition getLatestView(OutputProgress output) {
+    return output.getLatestVersion().getValue().view().orElseThrow();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.spillway.log.state.command;
+
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
+public record SequencerEntry(int version, long timeMillis, List<Proposal> proposals) {
+  static final int MIN_VERSION = 3;
+  public static final int VERSION = 9;
+
+  public SequencerEntry(long timeMillis, List<Proposal> proposals) {
+    this(VERSION, timeMillis, proposals);
+  }
+
+  public static SequencerEntry decode(ByteBuffer bytes) {
+    WireReader reader = new WireReader(bytes);
+    int version = reader.readVersion("sequencer entry", MIN_VERSION, VERSION);
+    return new SequencerEntry(version, reader.readVarLong(), reader.readList(Proposal::readFrom));
+  }
+
+  public ByteBuffer encode() {
+    int capacity = 32;
+    for (Proposal proposal : proposals) {
+      capacity += proposal.command().remaining() + 24;
+    }
+    WireWriter writer = new WireWriter(capacity).writeByte(version).writeVarLong(timeMillis);
+    return writer.writeList(proposals, Proposal::writeTo).toBuffer();
+  }
+}
