@@ -97,22 +97,6 @@ public final class WireReader {
     return constants[ordinal];
   }
 
-  /** Reads one byte and throws unless it is {@code expectedVersion}. */
-  public void readVersion(String formatName, int expectedVersion) {
-    readVersion(formatName, expectedVersion, expectedVersion);
-  }
-
-  /** Reads one byte and throws unless it is from {@code minVersion} to {@code maxVersion}. */
-  public int readVersion(String formatName, int minVersion, int maxVersion) {
-    int actualVersion = readByte();
-    if (actualVersion < minVersion || actualVersion > maxVersion) {
-      String expected = (minVersion < maxVersion ? minVersion + " to " : "") + maxVersion;
-      throw new FormatException(
-          formatName + " has format version " + actualVersion + ", expected " + expected);
-    }
-    return actualVersion;
-  }
-
   /** Runs {@code decoder} with {@link #getVersion} set to {@code formatVersion}. */
   public <T> T readWithVersion(int formatVersion, Function<WireReader, T> decoder) {
     int outerVersion = version;

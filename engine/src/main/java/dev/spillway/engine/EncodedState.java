@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
@@ -24,10 +25,10 @@ record EncodedState(
     ByteBuffer state,
     EventTimes eventTimes) {
   /** Covers this record, the states' encodings and the distribution hash. Panes store all three. */
-  static final int FORMAT_VERSION = 2;
+  private static final int PLAIN_VERSION = 2;
 
   /** The version of a state whose {@link #eventTimes} follow it. */
-  private static final int EVENT_TIME_VERSION = 3;
+  private static final int EVENT_TIME_VERSION = Format.AGGREGATE_STATE.getVersion();
 
   private static final int MAX_HEADER_BYTES = 64;
 
@@ -49,7 +50,7 @@ record EncodedState(
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeByte(eventTimes.isEmpty() ? FORMAT_VERSION : EVENT_TIME_VERSION);
+    writer.writeByte(eventTimes.isEmpty() ? PLAIN_VERSION : EVENT_TIME_VERSION);
     writer.writeSignedVarLong(outputId).writeVarLong(recordCount);
     writer.writeVarLong(deadLetterCount).writeVarLong(deadLetterDigest);
     writer.writeVarLong(omittedGroupCount).writeBytes(state);
@@ -59,7 +60,7 @@ record EncodedState(
   }
 
   static EncodedState readFrom(WireReader reader) {
-    int version = reader.readVersion("aggregate state", FORMAT_VERSION, EVENT_TIME_VERSION);
+    int version = Format.AGGREGATE_STATE.readVersion(reader);
     return new EncodedState(
         (int) reader.readSignedVarLong(),
         reader.readVarLong(),

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -38,7 +39,7 @@ public final class Partials {
     for (EncodedState section : sections) {
       capacity += section.getMaxEncodedBytes();
     }
-    WireWriter writer = new WireWriter(capacity).writeByte(EncodedState.FORMAT_VERSION);
+    WireWriter writer = new WireWriter(capacity).writeByte(Format.PARTIAL.getVersion());
     return writer.writeVarLong(recordCount).writeList(sections, EncodedState::writeTo).toBuffer();
   }
 
@@ -66,7 +67,7 @@ public final class Partials {
 
   private static WireReader openReader(ByteBuffer partial) {
     WireReader reader = new WireReader(partial);
-    reader.readVersion("partial", EncodedState.FORMAT_VERSION);
+    Format.PARTIAL.readVersion(reader);
     return reader;
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.engine;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.GroupBlocks;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * order, and each block has groups of one step.
  */
 public final class StepBlocks {
-  private static final int FORMAT_VERSION = 1;
 
   private record Block(long stepMillis, ByteBuffer groups) {}
 
@@ -54,7 +54,7 @@ public final class StepBlocks {
 
   private static List<Block> readBlocks(ByteBuffer chunk) {
     WireReader reader = new WireReader(chunk);
-    reader.readVersion("step blocks", FORMAT_VERSION);
+    Format.STEP_BLOCKS.readVersion(reader);
     return reader.readList(input -> new Block(input.readVarLong(), input.readBuffer()));
   }
 
@@ -93,7 +93,7 @@ public final class StepBlocks {
       return new ResultEncoder.Piece(
           ByteBuffer.allocate(0), 0, true, 0, Optional.of(StepSummary.EMPTY));
     }
-    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    WireWriter writer = new WireWriter().writeByte(Format.STEP_BLOCKS.getVersion());
     writer.writeList(
         taken, (block, output) -> output.writeVarLong(block.stepMillis).writeBytes(block.groups));
     boolean isLast = !blocks.hasNext();

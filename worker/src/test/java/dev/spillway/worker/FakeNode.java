@@ -3,6 +3,7 @@ package dev.spillway.worker;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
@@ -41,7 +42,8 @@ final class FakeNode implements AutoCloseable {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address("127.0.0.1", socket.getLocalPort());
     }
-    TransportSettings settings = new TransportSettings(0, address, address, SECRET, null);
+    TransportSettings settings =
+        new TransportSettings(0, address, address, Release.CURRENT, SECRET, null);
     transport = new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace);
     transport.bind(
         (connection, _) -> new Peer(connection).addTo(workers),

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.exchange;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -8,7 +9,6 @@ import java.util.List;
 
 /** The wire protocol between the nodes that hold contributions and those that merge them. */
 public final class Exchange {
-  private static final int VERSION = 6;
   private static final Kind[] KINDS = Kind.values();
 
   private final Sender network;
@@ -114,7 +114,7 @@ public final class Exchange {
   /** Decodes {@code message}, or throws {@code FormatException}. */
   public void receive(int senderId, ByteBuffer message, Receiver receiver) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("exchange message", VERSION);
+    Format.EXCHANGE_MESSAGE.readVersion(reader);
     switch (reader.readEnum(KINDS)) {
       case PUSH -> receiver.onPush(senderId, reader.readVarInt(), readContributions(reader));
       case BACKUP -> receiver.onBackup(senderId, reader.readVarInt(), readContributions(reader));
@@ -141,6 +141,6 @@ public final class Exchange {
   }
 
   private static WireWriter startMessage(Kind kind) {
-    return new WireWriter().writeByte(VERSION).writeEnum(kind);
+    return new WireWriter().writeByte(Format.EXCHANGE_MESSAGE.getVersion()).writeEnum(kind);
   }
 }

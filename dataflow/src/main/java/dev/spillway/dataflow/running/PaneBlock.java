@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.running;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -15,20 +16,20 @@ import java.util.List;
  */
 public record PaneBlock(
     long startMillis, long endMillis, long recordCount, long deadLetterCount, ByteBuffer rows) {
-  private static final int FORMAT_VERSION = 1;
   private static final int MAX_HEADER_BYTES = 48;
 
   /** Returns a chunk of a packed segment. */
   public static ByteBuffer encodeAll(List<PaneBlock> blocks) {
     int byteCount = blocks.stream().mapToInt(PaneBlock::getMaxEncodedBytes).sum();
-    WireWriter writer = new WireWriter(MAX_HEADER_BYTES + byteCount).writeByte(FORMAT_VERSION);
+    WireWriter writer =
+        new WireWriter(MAX_HEADER_BYTES + byteCount).writeByte(Format.PACKED_PANES.getVersion());
     return writer.writeList(blocks, PaneBlock::writeTo).toBuffer();
   }
 
   /** The blocks share the bytes of {@code chunk}. */
   static List<PaneBlock> decodeAll(ByteBuffer chunk) {
     WireReader reader = new WireReader(chunk);
-    reader.readVersion("packed panes", FORMAT_VERSION);
+    Format.PACKED_PANES.readVersion(reader);
     return reader.readList(PaneBlock::readFrom);
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.engine.mirror;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -18,7 +19,7 @@ public record MirrorRequest(long clusterId, Map<String, MirrorPosition> position
   public static final int MAX_WAIT_MILLIS = 200;
 
   /** No other first message of a worker or a launcher starts with this byte. */
-  private static final int TAG = 120;
+  private static final int TAG = Format.MIRROR_REQUEST.getVersion();
 
   public static boolean isMirrorRequest(ByteBuffer message) {
     return message.hasRemaining() && message.get(message.position()) == TAG;
@@ -26,7 +27,7 @@ public record MirrorRequest(long clusterId, Map<String, MirrorPosition> position
 
   public static MirrorRequest decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("mirror request", TAG);
+    Format.MIRROR_REQUEST.readVersion(reader);
     long clusterId = reader.readLong();
     Map<String, MirrorPosition> positions = new TreeMap<>();
     for (int count = reader.readCount(); count > 0; count--) {

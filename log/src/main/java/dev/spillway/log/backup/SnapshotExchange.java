@@ -1,5 +1,6 @@
 package dev.spillway.log.backup;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.config.LogEnvironment;
@@ -18,7 +19,6 @@ import java.util.concurrent.TimeUnit;
  * have a copy of the state that can be encoded without stopping the main loop. Main loop only.
  */
 public final class SnapshotExchange implements PeerListener {
-  private static final int FORMAT_VERSION = 1;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
 
   private final LogEnvironment environment;
@@ -46,7 +46,7 @@ public final class SnapshotExchange implements PeerListener {
   @Override
   public void onMessage(int senderId, ByteBuffer message) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("snapshot message", FORMAT_VERSION);
+    Format.SNAPSHOT_MESSAGE.readVersion(reader);
     boolean isRequest = reader.readBoolean();
     long requestId = reader.readLong();
     if (isRequest) {
@@ -67,6 +67,9 @@ public final class SnapshotExchange implements PeerListener {
   }
 
   private static WireWriter startMessage(boolean isRequest, long requestId) {
-    return new WireWriter().writeByte(FORMAT_VERSION).writeBoolean(isRequest).writeLong(requestId);
+    return new WireWriter()
+        .writeByte(Format.SNAPSHOT_MESSAGE.getVersion())
+        .writeBoolean(isRequest)
+        .writeLong(requestId);
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -33,7 +34,6 @@ public final class ChunkProtocol implements PeerListener {
     void onConfirmed(int nodeId, List<Long> chunkIds);
   }
 
-  private static final int FORMAT_VERSION = 2;
   private static final int STORE = 1;
   private static final int STORED = 2;
   private static final int FETCH = 3;
@@ -113,7 +113,7 @@ public final class ChunkProtocol implements PeerListener {
   @Override
   public void onMessage(int senderId, ByteBuffer message) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("chunk message", FORMAT_VERSION);
+    Format.CHUNK_MESSAGE.readVersion(reader);
     int type = reader.readByte();
     long chunkId = reader.readVarLong();
     switch (type) {
@@ -165,6 +165,9 @@ public final class ChunkProtocol implements PeerListener {
   }
 
   private static WireWriter begin(int type, long chunkId) {
-    return new WireWriter(24).writeByte(FORMAT_VERSION).writeByte(type).writeVarLong(chunkId);
+    return new WireWriter(24)
+        .writeByte(Format.CHUNK_MESSAGE.getVersion())
+        .writeByte(type)
+        .writeVarLong(chunkId);
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -54,8 +55,6 @@ import java.util.stream.Stream;
  * thread-safe.
  */
 public final class SequencerState {
-  private static final int MIN_SNAPSHOT_VERSION = 4;
-  private static final int SNAPSHOT_VERSION = 10;
 
   /** A longer gap between entries is an outage, or a step of the clocks. */
   private static final long OUTAGE_MILLIS = 10_000;
@@ -703,7 +702,7 @@ public final class SequencerState {
   }
 
   public ByteBuffer encodeSnapshot() {
-    WireWriter writer = new WireWriter(1 << 12).writeByte(SNAPSHOT_VERSION);
+    WireWriter writer = new WireWriter(1 << 12).writeByte(Format.SEQUENCER_SNAPSHOT.getVersion());
     writer.writeByte(entryVersion).writeLong(clusterId);
     writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(eventCount);
     writer.writeVarLong(expiryMillis).writeVarLong(expiryResumeMillis).writeVarLong(catalogVersion);
@@ -731,7 +730,7 @@ public final class SequencerState {
 
   public static SequencerState decodeSnapshot(ByteBuffer snapshot) {
     WireReader reader = new WireReader(snapshot);
-    int version = reader.readVersion("sequencer snapshot", MIN_SNAPSHOT_VERSION, SNAPSHOT_VERSION);
+    int version = Format.SEQUENCER_SNAPSHOT.readVersion(reader);
     // Snapshots and entries share their encodings, so decoders see the matching entry version.
     return reader.readWithVersion(version - 1, SequencerState::readFrom);
   }

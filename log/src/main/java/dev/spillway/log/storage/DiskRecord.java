@@ -1,5 +1,6 @@
 package dev.spillway.log.storage;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.transport.DiskFile;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import java.util.zip.CRC32C;
 public record DiskRecord(ByteBuffer bytes) {
   public static final int HEADER_BYTES = 21;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = Format.DISK_RECORD.getVersion();
   private static final int LENGTH_OFFSET = 1;
   private static final int KEY_OFFSET = 5;
   private static final int CONTENT_CHECKSUM_OFFSET = 13;
@@ -63,7 +64,7 @@ public record DiskRecord(ByteBuffer bytes) {
     if (source.remaining() < HEADER_BYTES || !hasIntactHeader(source, 0)) {
       return Optional.empty();
     }
-    new WireReader(source).readVersion("disk record", FORMAT_VERSION);
+    Format.DISK_RECORD.readVersion(new WireReader(source));
     int length = source.getInt(LENGTH_OFFSET);
     if (length < 0 || length > availableBytes - HEADER_BYTES) {
       return Optional.empty();

@@ -1,5 +1,6 @@
 package dev.spillway.server.backup;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -22,8 +23,6 @@ import java.util.zip.CRC32C;
  */
 record BackupManifest(long clusterId, Map<String, Long> byteCountsByFileName, ByteBuffer snapshot) {
   static final String FILE_NAME = "manifest";
-
-  private static final int FORMAT_VERSION = 1;
 
   /**
    * Returns nothing if the manifest in {@code directory} is damaged.
@@ -48,7 +47,7 @@ record BackupManifest(long clusterId, Map<String, Long> byteCountsByFileName, By
   }
 
   private static BackupManifest decodeContent(WireReader reader) {
-    reader.readVersion("backup manifest", FORMAT_VERSION);
+    Format.BACKUP_MANIFEST.readVersion(reader);
     long clusterId = reader.readLong();
     Map<String, Long> byteCountsByFileName = new TreeMap<>();
     for (int count = reader.readCount(); count > 0; count--) {
@@ -59,7 +58,8 @@ record BackupManifest(long clusterId, Map<String, Long> byteCountsByFileName, By
 
   /** Writes and syncs a file of {@code disk} that must not exist yet. */
   void writeTo(Disk disk, String fileName) throws IOException {
-    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION).writeLong(clusterId);
+    WireWriter writer =
+        new WireWriter().writeByte(Format.BACKUP_MANIFEST.getVersion()).writeLong(clusterId);
     writer.writeList(
         byteCountsByFileName.entrySet(),
         (file, target) -> target.writeString(file.getKey()).writeVarLong(file.getValue()));

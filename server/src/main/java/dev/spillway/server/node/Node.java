@@ -1,5 +1,6 @@
 package dev.spillway.server.node;
 
+import dev.spillway.codec.Release;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.runtime.ComputeThreads;
@@ -258,6 +259,7 @@ public final class Node implements AutoCloseable {
             config.log().nodeId(),
             listeners.getBindAddress(address.port()),
             address,
+            Release.CURRENT,
             config.process().secret(),
             config.process().internalCaFile() == null ? null : listeners.tls()),
         registry,

@@ -1,5 +1,6 @@
 package dev.spillway.systemtest;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
 import dev.spillway.engine.mirror.ChangeBlock;
@@ -98,7 +99,8 @@ public final class WorkerStartUpBenchmark {
     WorkerCommand command = new WorkerCommand(List.of(udfJar), cacheDirectory, secret, null);
     loadMirrors(command.getMirrorKeeper(), plan);
     WorkerStartUpBenchmark benchmark = new WorkerStartUpBenchmark(plan);
-    TransportSettings settings = new TransportSettings(0, address, address, secret, null);
+    TransportSettings settings =
+        new TransportSettings(0, address, address, Release.CURRENT, secret, null);
     try (NettyTransport transport =
         new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace)) {
       transport.bind((connection, _) -> benchmark.accept(connection), benchmark::accept);

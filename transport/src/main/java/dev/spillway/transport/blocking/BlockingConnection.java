@@ -4,6 +4,7 @@ import dev.spillway.transport.Address;
 import dev.spillway.transport.Frames;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.ReleaseInfo;
 import dev.spillway.transport.security.TlsSettings;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -61,7 +62,7 @@ public final class BlockingConnection implements Closeable {
       BlockingConnection connection =
           new BlockingConnection(
               socket, tlsCaFile == null ? socket : startClientTls(socket, address, tlsCaFile));
-      Handshake.Client handshake = new Handshake.Client(credential, attachment);
+      Handshake.Client handshake = new Handshake.Client(credential, ReleaseInfo.CLIENT, attachment);
       connection.send(handshake.getHello());
       connection.send(handshake.answerChallenge(connection.receiveHandshakeFrame()));
       socket.setSoTimeout(0);
@@ -111,7 +112,8 @@ public final class BlockingConnection implements Closeable {
   private ByteBuffer receiveHandshakeFrame() throws IOException {
     ByteBuffer frame = receiveFrame(Frames.MAX_HANDSHAKE_BYTES);
     if (frame == null) {
-      throw new EOFException("the remote side closed the connection during the handshake");
+      throw new EOFException(
+          "the remote side closed the connection during the handshake, as one of release 0.6.0 or earlier does; its log has the reason");
     }
     return frame;
   }

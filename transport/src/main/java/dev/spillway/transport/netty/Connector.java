@@ -3,6 +3,7 @@ package dev.spillway.transport.netty;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.ReleaseRefusedException;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -41,20 +42,25 @@ final class Connector {
   private static final Executor RESOLVER = task -> Thread.ofVirtual().name("resolver").start(task);
 
   private final Credential credential;
+  private final ReleaseGate gate;
   private final @Nullable SSLContext tls;
   private final ChannelFactory<? extends Channel> channels;
 
   Connector(
-      Credential credential, @Nullable SSLContext tls, ChannelFactory<? extends Channel> channels) {
+      Credential credential,
+      ReleaseGate gate,
+      @Nullable SSLContext tls,
+      ChannelFactory<? extends Channel> channels) {
     this.channels = channels;
     this.credential = credential;
+    this.gate = gate;
     this.tls = tls;
   }
 
   /** Reports the outcome to {@code session} on {@code loop}, never inside this call. */
   void connect(EventLoop loop, Address address, byte[] attachment, Session session) {
     ClientHandler handler =
-        new ClientHandler(new Handshake.Client(credential, attachment), session);
+        new ClientHandler(new Handshake.Client(credential, gate.getOwnInfo(), attachment), session);
     open(
         loop,
         address,
@@ -154,7 +160,7 @@ final class Connector {
     };
   }
 
-  private static final class ClientHandler extends FrameHandler {
+  private final class ClientHandler extends FrameHandler {
     private final Handshake.Client handshake;
     private final Session session;
 
@@ -171,7 +177,12 @@ final class Connector {
 
     @Override
     void onHandshakeFrame(Channel channel, ByteBuffer challenge) throws ProtocolException {
-      sendHandshakeFrame(channel, handshake.answerChallenge(challenge));
+      try {
+        sendHandshakeFrame(channel, handshake.answerChallenge(challenge));
+      } catch (ReleaseRefusedException e) {
+        gate.recordRefusal(e);
+        throw e;
+      }
       markAuthenticated(session);
       session.onAuthenticated(channel);
     }

@@ -3,6 +3,7 @@ package dev.spillway.transport.netty;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.ExecutorScheduler;
+import dev.spillway.transport.security.Handshake;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -15,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 final class NettyConnection implements Connection, Session {
   private final ExecutorScheduler loop;
   private final SendQueue queue;
+  private final ReleaseGate gate;
+  private final Handshake.Server handshake;
   private final Function<Connection, ConnectionListener> acceptor;
   private @Nullable ConnectionListener listener;
   private @Nullable Channel channel;
   private volatile boolean closed;
 
   /** {@code acceptor} is called only if the remote side authenticates. */
-  NettyConnection(ExecutorScheduler loop, Function<Connection, ConnectionListener> acceptor) {
+  NettyConnection(
+      ExecutorScheduler loop,
+      ReleaseGate gate,
+      Handshake.Server handshake,
+      Function<Connection, ConnectionListener> acceptor) {
+    this.gate = gate;
+    this.handshake = handshake;
     this.loop = loop;
     this.acceptor = acceptor;
     queue = new SendQueue(loop, this::flush);
@@ -44,6 +53,8 @@ final class NettyConnection implements Connection, Session {
   @Override
   public void onAuthenticated(Channel authenticated) {
     channel = authenticated;
+    gate.addConnection(
+        this, authenticated, handshake.getClientRole(), handshake.getClientRelease());
     loop.runGuarded(() -> listener = acceptor.apply(this));
     flush();
   }
@@ -64,6 +75,7 @@ final class NettyConnection implements Connection, Session {
   @Override
   public void onClosed(Channel source) {
     closed = true;
+    gate.removeConnection(this);
     queue.clear();
     if (listener != null) {
       loop.execute(listener::onClose);

@@ -7,6 +7,7 @@ import dev.spillway.transport.PeerNetwork;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerKeyId;
+import dev.spillway.transport.security.Handshake;
 import dev.spillway.transport.security.TlsSettings;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -40,6 +41,7 @@ public final class NettyTransport implements AutoCloseable {
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final @Nullable SSLContext serverTls;
+  private final ReleaseGate releaseGate;
   private final ExecutorScheduler mainLoop;
   private final NettyPeerNetwork peerNetwork;
   private volatile LongPredicate ticketRedeemer = _ -> false;
@@ -50,11 +52,13 @@ public final class NettyTransport implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.errorHandler = errorHandler;
+    releaseGate = new ReleaseGate(settings.release());
     TlsSettings tls = settings.tls();
     serverTls = tls == null ? null : tls.createServerContext();
     Connector connector =
         new Connector(
             settings.secret().getCredential(Role.NODE),
+            releaseGate,
             tls == null ? null : TlsSettings.createClientContext(tls.caFile()),
             new ReflectiveChannelFactory<>(EventLoops.getChannelClass()));
     mainLoop = startLoop("main-loop");
@@ -64,6 +68,10 @@ public final class NettyTransport implements AutoCloseable {
 
   public Scheduler getMainLoop() {
     return mainLoop;
+  }
+
+  public ReleaseGate getReleaseGate() {
+    return releaseGate;
   }
 
   public PeerNetwork getPeerNetwork() {
@@ -96,15 +104,16 @@ public final class NettyTransport implements AutoCloseable {
               case NODE -> peerNetwork.findRoute(PeerHello.readFrom(handshake.readAttachment()));
               case WORKER -> {
                 WorkerKeyId keyId = handshake.getWorkerKeyId();
-                yield createMainLoopRoute(connection -> workerAcceptor.apply(connection, keyId));
+                yield createMainLoopRoute(
+                    handshake, connection -> workerAcceptor.apply(connection, keyId));
               }
               case TICKET_HOLDER -> {
                 WorkerKeyId keyId = handshake.getWorkerKeyId();
                 var redemption = new TicketRedemption(settings.secret(), handshake, ticketRedeemer);
                 yield createMainLoopRoute(
-                    connection -> redemption.acceptConnection(connection, keyId));
+                    handshake, connection -> redemption.acceptConnection(connection, keyId));
               }
-              case LAUNCHER -> createMainLoopRoute(launcherAcceptor);
+              case LAUNCHER -> createMainLoopRoute(handshake, launcherAcceptor);
             };
     ServerBootstrap bootstrap =
         new ServerBootstrap()
@@ -147,11 +156,12 @@ public final class NettyTransport implements AutoCloseable {
       engine.setUseClientMode(false);
       channel.pipeline().addLast(new SslHandler(engine));
     }
-    channel.pipeline().addLast(new ServerHandler(settings.secret(), routeFinder));
+    channel.pipeline().addLast(new ServerHandler(settings.secret(), releaseGate, routeFinder));
   }
 
   private ServerHandler.Route createMainLoopRoute(
-      Function<Connection, ConnectionListener> acceptor) {
-    return new ServerHandler.Route(getMainEventLoop(), new NettyConnection(mainLoop, acceptor));
+      Handshake.Server handshake, Function<Connection, ConnectionListener> acceptor) {
+    return new ServerHandler.Route(
+        getMainEventLoop(), new NettyConnection(mainLoop, releaseGate, handshake, acceptor));
   }
 }

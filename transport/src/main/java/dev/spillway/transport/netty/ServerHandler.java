@@ -3,11 +3,13 @@ package dev.spillway.transport.netty;
 import dev.spillway.codec.FormatException;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.ReleaseRefusedException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class ServerHandler extends FrameHandler {
   }
 
   private final ClusterSecret secret;
+  private final ReleaseGate gate;
   private final RouteFinder routeFinder;
   private Handshake.@Nullable Server handshake;
   private @Nullable Route route;
@@ -33,7 +36,8 @@ final class ServerHandler extends FrameHandler {
   /** Null until the client is authenticated. */
   private @Nullable Session session;
 
-  ServerHandler(ClusterSecret secret, RouteFinder routeFinder) {
+  ServerHandler(ClusterSecret secret, ReleaseGate gate, RouteFinder routeFinder) {
+    this.gate = gate;
     this.secret = secret;
     this.routeFinder = routeFinder;
   }
@@ -46,7 +50,12 @@ final class ServerHandler extends FrameHandler {
   @Override
   void onHandshakeFrame(Channel channel, ByteBuffer frame) throws ProtocolException {
     if (handshake == null || route == null) {
-      handshake = new Handshake.Server(secret, frame);
+      handshake = new Handshake.Server(secret, gate.getOwnInfo(), frame);
+      Optional<String> refusalReason = handshake.findRefusalReason();
+      if (refusalReason.isPresent()) {
+        sendHandshakeFrame(channel, handshake.getChallenge());
+        throw new ReleaseRefusedException(refusalReason.get());
+      }
       try {
         route = routeFinder.findRoute(handshake);
       } catch (FormatException e) {

@@ -1,5 +1,6 @@
 package dev.spillway.transport.netty;
 
+import dev.spillway.codec.Release;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.TlsSettings;
@@ -15,5 +16,6 @@ public record TransportSettings(
     int nodeId,
     Address bindAddress,
     Address advertisedAddress,
+    Release release,
     ClusterSecret secret,
     @Nullable TlsSettings tls) {}

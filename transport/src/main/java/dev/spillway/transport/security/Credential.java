@@ -1,5 +1,6 @@
 package dev.spillway.transport.security;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.Role;
@@ -8,7 +9,6 @@ import java.util.HexFormat;
 
 /** A key that proves one role and subject. The cluster secret cannot be recovered from it. */
 public final class Credential {
-  private static final int FORMAT_VERSION = 2;
 
   final Role role;
   final String subject;
@@ -23,7 +23,7 @@ public final class Credential {
   /** Reverses {@link #encode}. */
   public static Credential decode(String text) {
     WireReader reader = new WireReader(HexFormat.of().parseHex(text));
-    reader.readVersion("credential", FORMAT_VERSION);
+    Format.CREDENTIAL.readVersion(reader);
     return new Credential(reader.readEnum(Role.values()), reader.readString(), reader.readBytes());
   }
 
@@ -34,7 +34,7 @@ public final class Credential {
 
   /** Returns secret text for a child process. Other users can read a command line. */
   public String encode() {
-    WireWriter writer = new WireWriter().writeByte(FORMAT_VERSION);
+    WireWriter writer = new WireWriter().writeByte(Format.CREDENTIAL.getVersion());
     return HexFormat.of()
         .formatHex(writer.writeEnum(role).writeString(subject).writeBytes(key).toArray());
   }

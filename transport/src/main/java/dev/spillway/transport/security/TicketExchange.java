@@ -1,5 +1,6 @@
 package dev.spillway.transport.security;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -19,8 +20,6 @@ import javax.crypto.KeyAgreement;
  * with an ephemeral X25519 secret, so even a holder of the ticket learns nothing from the traffic.
  */
 public final class TicketExchange {
-  /** The version of the request and the response. */
-  private static final int VERSION = 1;
 
   private static final String ALGORITHM = "X25519";
 
@@ -67,11 +66,13 @@ public final class TicketExchange {
   }
 
   private WireWriter writePublicKey() {
-    return new WireWriter().writeByte(VERSION).writeBytes(keyPair.getPublic().getEncoded());
+    return new WireWriter()
+        .writeByte(Format.TICKET_EXCHANGE.getVersion())
+        .writeBytes(keyPair.getPublic().getEncoded());
   }
 
   private byte[] readSharedSecret(WireReader reader) throws GeneralSecurityException {
-    reader.readVersion("ticket exchange", VERSION);
+    Format.TICKET_EXCHANGE.readVersion(reader);
     var remoteKey = new X509EncodedKeySpec(reader.readBytes());
     KeyAgreement agreement = KeyAgreement.getInstance(ALGORITHM);
     agreement.init(keyPair.getPrivate());

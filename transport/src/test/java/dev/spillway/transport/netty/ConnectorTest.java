@@ -2,6 +2,7 @@ package dev.spillway.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.security.ClusterSecret;
@@ -22,6 +23,7 @@ class ConnectorTest {
     Connector connector =
         new Connector(
             ClusterSecret.LOOPBACK_DEFAULT.getCredential(Role.NODE),
+            new ReleaseGate(Release.CURRENT),
             null,
             () -> {
               throw new ChannelException("Too many open files");

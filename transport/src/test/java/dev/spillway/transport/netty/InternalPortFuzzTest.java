@@ -2,11 +2,13 @@ package dev.spillway.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.Role;
 import dev.spillway.transport.security.ClusterSecret;
 import dev.spillway.transport.security.Handshake;
+import dev.spillway.transport.security.ReleaseInfo;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -25,6 +27,7 @@ public final class InternalPortFuzzTest {
     ServerHandler handler =
         new ServerHandler(
             SECRET,
+            new ReleaseGate(Release.CURRENT),
             handshake -> {
               if (handshake.getClientRole() == Role.NODE) {
                 PeerHello.readFrom(handshake.readAttachment());
@@ -47,7 +50,9 @@ public final class InternalPortFuzzTest {
   void refusesMutationsOfAValidHelloFollowedByAGuessedProof() {
     byte[] attachment =
         new PeerHello(1, new Address("127.0.0.1", 7070), 0, PeerChannel.CHUNKS).toArray();
-    ByteBuffer hello = new Handshake.Client(SECRET.getCredential(Role.NODE), attachment).getHello();
+    ByteBuffer hello =
+        new Handshake.Client(SECRET.getCredential(Role.NODE), ReleaseInfo.CLIENT, attachment)
+            .getHello();
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 5_000; round++) {
       byte[] input = new byte[200];

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.codec.Release;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
@@ -327,7 +328,7 @@ class NettyTransportTest {
     return UTF_8.encode(text);
   }
 
-  private static Address findFreeAddress() throws IOException {
+  static Address findFreeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return new Address(HOST, socket.getLocalPort());
     }
@@ -367,7 +368,7 @@ class NettyTransportTest {
       this.address = address;
       transport =
           new NettyTransport(
-              new TransportSettings(nodeId, address, address, SECRET, tls),
+              new TransportSettings(nodeId, address, address, Release.CURRENT, SECRET, tls),
               new PrometheusRegistry(),
               errors::add);
       resources.add(transport);

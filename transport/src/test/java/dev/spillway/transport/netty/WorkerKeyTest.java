@@ -2,6 +2,7 @@ package dev.spillway.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.ConnectionListener;
@@ -13,8 +14,6 @@ import dev.spillway.transport.security.Credential;
 import dev.spillway.transport.security.TicketExchange;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,11 +39,9 @@ class WorkerKeyTest {
 
   @Test
   void answerToATicketIsUselessToAnotherHolderOfTheTicket() throws IOException {
-    Address address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = new Address("127.0.0.1", socket.getLocalPort());
-    }
-    TransportSettings settings = new TransportSettings(0, address, address, SECRET, null);
+    Address address = NettyTransportTest.findFreeAddress();
+    TransportSettings settings =
+        new TransportSettings(0, address, address, Release.CURRENT, SECRET, null);
     try (var transport =
         new NettyTransport(settings, new PrometheusRegistry(), Throwable::printStackTrace)) {
       transport.setTicketRedeemer(_ -> true);
@@ -63,7 +60,7 @@ class WorkerKeyTest {
     }
   }
 
-  private static final class IdleListener implements ConnectionListener {
+  static final class IdleListener implements ConnectionListener {
     @Override
     public void onMessage(ByteBuffer message) {}
 

@@ -10,6 +10,7 @@ import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.RunningWorkers;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** The launcher's connection to one node, which it dials again whenever it breaks. */
 final class NodeLink {
@@ -77,7 +79,8 @@ final class NodeLink {
         } catch (IOException | FormatException e) {
           if (!e.toString().equals(lastError)) {
             lastError = e.toString();
-            LOG.info("No connection to node {}: {}", node, lastError);
+            LOG.atLevel(e instanceof ProtocolException ? Level.WARN : Level.INFO)
+                .log("No connection to node {}: {}", node, lastError);
           }
         }
         Thread.sleep(REDIAL_DELAY_MILLIS);

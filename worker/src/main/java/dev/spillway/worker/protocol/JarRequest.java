@@ -1,5 +1,6 @@
 package dev.spillway.worker.protocol;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -13,7 +14,7 @@ public record JarRequest(String hash, int chunkIndex) {
   public static final int CHUNK_BYTES = 1 << 20;
 
   /** No other first message of a worker or a launcher starts with this byte. */
-  private static final int TAG = 100;
+  private static final int TAG = Format.JAR_REQUEST.getVersion();
 
   public static boolean isJarRequest(ByteBuffer message) {
     return message.hasRemaining() && message.get(message.position()) == TAG;
@@ -21,7 +22,7 @@ public record JarRequest(String hash, int chunkIndex) {
 
   public static JarRequest decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("jar request", TAG);
+    Format.JAR_REQUEST.readVersion(reader);
     return new JarRequest(reader.readString(), reader.readVarInt());
   }
 

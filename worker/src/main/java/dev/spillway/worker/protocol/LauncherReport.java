@@ -1,5 +1,6 @@
 package dev.spillway.worker.protocol;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -23,12 +24,10 @@ public record LauncherReport(
     String zone,
     StartTimeouts startTimeouts,
     boolean needsOwnedWorkers) {
-  /** The version of the launcher protocol in both directions. */
-  private static final int VERSION = 5;
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
-    reader.readVersion("launcher protocol", VERSION);
+    Format.LAUNCHER_REPORT.readVersion(reader);
     return new LauncherReport(
         reader.readLong(),
         reader.readVarInt(),
@@ -42,7 +41,7 @@ public record LauncherReport(
   public ByteBuffer encode() {
     WireWriter writer =
         new WireWriter()
-            .writeByte(VERSION)
+            .writeByte(Format.LAUNCHER_REPORT.getVersion())
             .writeLong(launcherId)
             .writeVarInt(coreCount)
             .writeVarInt(freeSlotCount);

@@ -1,5 +1,6 @@
 package dev.spillway.worker.protocol;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -14,8 +15,6 @@ public record RunningWorkers(long issuerId, Set<Long> workerIds) {
   /** No other message of a launcher starts with this byte. */
   private static final int TAG = 101;
 
-  private static final int VERSION = 1;
-
   public static boolean isRunningWorkers(ByteBuffer message) {
     return message.hasRemaining() && message.get(message.position()) == TAG;
   }
@@ -24,12 +23,16 @@ public record RunningWorkers(long issuerId, Set<Long> workerIds) {
   public static RunningWorkers decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
     var _ = reader.readByte();
-    reader.readVersion("list of running workers", VERSION);
+    Format.RUNNING_WORKERS.readVersion(reader);
     return new RunningWorkers(reader.readLong(), Set.copyOf(reader.readList(WireReader::readLong)));
   }
 
   public ByteBuffer encode() {
-    WireWriter writer = new WireWriter().writeByte(TAG).writeByte(VERSION).writeLong(issuerId);
+    WireWriter writer =
+        new WireWriter()
+            .writeByte(TAG)
+            .writeByte(Format.RUNNING_WORKERS.getVersion())
+            .writeLong(issuerId);
     return writer.writeList(List.copyOf(workerIds), (id, out) -> out.writeLong(id)).toBuffer();
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.worker.protocol;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -8,8 +9,6 @@ import java.util.List;
 
 /** A message from an executor to its router. */
 public sealed interface WorkerMessage {
-  /** The version of this protocol in both directions. {@link Hello} carries it. */
-  int VERSION = 4;
 
   /** Returns the parts whose concatenation is the message. */
   ByteBuffer[] encode();
@@ -19,7 +18,7 @@ public sealed interface WorkerMessage {
     int tag = reader.readByte();
     return switch (tag) {
       case Hello.TAG -> {
-        reader.readVersion("worker protocol", VERSION);
+        Format.WORKER_HELLO.readVersion(reader);
         yield new Hello(reader.readLong(), reader.readEnum(ExecutorRole.values()));
       }
       case PlanReady.TAG -> new PlanReady(reader.readVarInt(), reader.readVarLong());
@@ -49,7 +48,8 @@ public sealed interface WorkerMessage {
 
     @Override
     public ByteBuffer[] encode() {
-      WireWriter writer = new WireWriter().writeByte(TAG).writeByte(VERSION);
+      WireWriter writer =
+          new WireWriter().writeByte(TAG).writeByte(Format.WORKER_HELLO.getVersion());
       return MessageParts.of(writer.writeLong(workerId).writeEnum(role));
     }
   }

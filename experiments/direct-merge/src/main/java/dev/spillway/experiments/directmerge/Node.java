@@ -1,5 +1,6 @@
 package dev.spillway.experiments.directmerge;
 
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.ConnectionListener;
@@ -33,7 +34,7 @@ final class Node implements ConnectionListener {
     Address address = addresses.get(nodeId);
     var transport =
         new NettyTransport(
-            new TransportSettings(nodeId, address, address, secret, null),
+            new TransportSettings(nodeId, address, address, Release.CURRENT, secret, null),
             new PrometheusRegistry(),
             FanInExperiment::exitWithError);
     compute = ExecutorScheduler.startThread("compute", FanInExperiment::exitWithError);

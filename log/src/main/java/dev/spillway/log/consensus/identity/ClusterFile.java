@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.identity;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.consensus.message.MemberAddresses;
@@ -22,11 +23,10 @@ import java.util.stream.Stream;
  */
 public final class ClusterFile {
   private static final List<String> NAMES = List.of("cluster", "cluster-copy");
-  private static final int FORMAT_VERSION = 4;
 
   /** The fields of one record. The one with the highest sequence holds. */
   private static final class Content {
-    int version = FORMAT_VERSION;
+    int version = Format.CLUSTER_FILE.getVersion();
     long sequence;
     ClusterIdentity identity = ClusterIdentity.NONE;
     MemberAddresses members = new MemberAddresses(0, Map.of());
@@ -40,9 +40,8 @@ public final class ClusterFile {
       WireReader reader = new WireReader(record.getContent());
       content.members = MemberAddresses.readFrom(reader);
       content.removedGeneration = reader.readSignedVarLong();
-      content.version =
-          reader.remaining() == 0 ? 1 : reader.readVersion("cluster file", 2, FORMAT_VERSION);
-      if (content.version == FORMAT_VERSION) {
+      content.version = reader.remaining() == 0 ? 1 : Format.CLUSTER_FILE.readVersion(reader);
+      if (content.version == Format.CLUSTER_FILE.getVersion()) {
         content.sequence = reader.readVarLong();
         content.identity = ClusterIdentity.readFrom(reader);
         content.isRecoveryOptionUsed = reader.readBoolean();
@@ -66,7 +65,7 @@ public final class ClusterFile {
     DiskRecord encode() {
       WireWriter writer = new WireWriter();
       members.writeTo(writer);
-      writer.writeSignedVarLong(removedGeneration).writeByte(FORMAT_VERSION);
+      writer.writeSignedVarLong(removedGeneration).writeByte(Format.CLUSTER_FILE.getVersion());
       identity.writeTo(writer.writeVarLong(sequence));
       writer.writeBoolean(isRecoveryOptionUsed).writeList(formerSeeds, Address::writeTo);
       return DiskRecord.create(identity.clusterId(), List.of(writer.toBuffer()));
@@ -128,7 +127,7 @@ public final class ClusterFile {
 
   /** Returns whether the latest record was written in an earlier format. */
   public boolean hasEarlierFormat() {
-    return content.version < FORMAT_VERSION;
+    return content.version < Format.CLUSTER_FILE.getVersion();
   }
 
   /** Returns whether the node has had a leader since {@code --force-recovery} was added. */

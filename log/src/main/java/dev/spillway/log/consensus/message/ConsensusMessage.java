@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.message;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
@@ -18,19 +19,18 @@ import java.util.Optional;
 
 /** A message on {@link PeerChannel#CONSENSUS}. */
 public sealed interface ConsensusMessage {
-  int FORMAT_VERSION = 8;
 
   void writeTo(WireWriter writer);
 
   default ByteBuffer encode() {
-    WireWriter writer = new WireWriter(256).writeByte(FORMAT_VERSION);
+    WireWriter writer = new WireWriter(256).writeByte(Format.CONSENSUS_MESSAGE.getVersion());
     writeTo(writer);
     return writer.toBuffer();
   }
 
   static ConsensusMessage decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);
-    reader.readVersion("consensus message", FORMAT_VERSION);
+    Format.CONSENSUS_MESSAGE.readVersion(reader);
     int tag = reader.readByte();
     return switch (tag) {
       case 1 -> new Raft(VoterId.readFrom(reader), RaftMessageCodec.read(reader));

@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.message;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.transport.PeerChannel;
@@ -12,11 +13,10 @@ import java.util.List;
  * to a few relays only, and each passes it on to the nodes that its envelope names.
  */
 public record FeedEnvelope(int leaderId, List<Integer> forwardIds, ByteBuffer message) {
-  private static final int FORMAT_VERSION = 2;
 
   public static FeedEnvelope decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);
-    reader.readVersion("feed envelope", FORMAT_VERSION);
+    Format.FEED_ENVELOPE.readVersion(reader);
     return new FeedEnvelope(
         reader.readVarInt(),
         reader.readList(WireReader::readVarInt),
@@ -29,7 +29,8 @@ public record FeedEnvelope(int leaderId, List<Integer> forwardIds, ByteBuffer me
   }
 
   public void send(PeerNetwork network, int nodeId) {
-    WireWriter header = new WireWriter(32).writeByte(FORMAT_VERSION).writeVarInt(leaderId);
+    WireWriter header =
+        new WireWriter(32).writeByte(Format.FEED_ENVELOPE.getVersion()).writeVarInt(leaderId);
     header.writeList(forwardIds, (forwardId, target) -> target.writeVarInt(forwardId));
     network.send(nodeId, PeerChannel.SEQUENCER, header.toBuffer(), message);
   }

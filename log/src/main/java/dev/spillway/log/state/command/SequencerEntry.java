@@ -1,5 +1,6 @@
 package dev.spillway.log.state.command;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -7,8 +8,7 @@ import java.util.List;
 
 /** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
 public record SequencerEntry(int version, long timeMillis, List<Proposal> proposals) {
-  static final int MIN_VERSION = 3;
-  public static final int VERSION = 9;
+  public static final int VERSION = Format.SEQUENCER_ENTRY.getVersion();
 
   public SequencerEntry(long timeMillis, List<Proposal> proposals) {
     this(VERSION, timeMillis, proposals);
@@ -16,7 +16,7 @@ public record SequencerEntry(int version, long timeMillis, List<Proposal> propos
 
   public static SequencerEntry decode(ByteBuffer bytes) {
     WireReader reader = new WireReader(bytes);
-    int version = reader.readVersion("sequencer entry", MIN_VERSION, VERSION);
+    int version = Format.SEQUENCER_ENTRY.readVersion(reader);
     return new SequencerEntry(version, reader.readVarLong(), reader.readList(Proposal::readFrom));
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.log.state.result;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.command.SequencerEntry;
@@ -18,15 +19,13 @@ public record ArchiveContent(
     List<PublishedWindows> entries, Map<Long, ByteBuffer> contentByChunkId) {
   public static final ArchiveContent EMPTY = new ArchiveContent(List.of(), Map.of());
 
-  private static final int FORMAT_VERSION = 2;
-
   /** The sequencer's entry version whose encoding the entries of format version 1 have. */
   private static final int FIRST_FORMAT_ENTRY_VERSION = 8;
 
   /** The result shares the bytes of {@code chunk}. */
   public static ArchiveContent decode(ByteBuffer chunk) {
     WireReader reader = new WireReader(chunk);
-    int version = reader.readVersion("result archive", 1, FORMAT_VERSION);
+    int version = Format.RESULT_ARCHIVE.readVersion(reader);
     List<PublishedWindows> entries =
         reader.readWithVersion(
             version == 1 ? FIRST_FORMAT_ENTRY_VERSION : SequencerEntry.VERSION,
@@ -56,7 +55,8 @@ public record ArchiveContent(
   public ByteBuffer encode() {
     int contentBytes = contentByChunkId.values().stream().mapToInt(ByteBuffer::remaining).sum();
     int indexBytes = 64 * (entries.size() + contentByChunkId.size());
-    WireWriter writer = new WireWriter(contentBytes + indexBytes).writeByte(FORMAT_VERSION);
+    WireWriter writer =
+        new WireWriter(contentBytes + indexBytes).writeByte(Format.RESULT_ARCHIVE.getVersion());
     writer.writeList(entries, PublishedWindows::writeTo).writeVarInt(contentByChunkId.size());
     contentByChunkId.forEach(
         (chunkId, content) -> writer.writeVarLong(chunkId).writeBytes(content));

@@ -2,6 +2,7 @@ package dev.spillway.server.kafka.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.server.kafka.metadata.Topic;
@@ -38,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ClassicGroup {
   private static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
   private static final int MAX_SESSION_TIMEOUT_MILLIS = 1_800_000;
-  private static final int FORMAT_VERSION = 2;
 
   private final SequencedMap<String, GroupMember> members = new LinkedHashMap<>();
 
@@ -256,7 +256,7 @@ final class ClassicGroup {
    */
   void writeTo(WireWriter writer) {
     writer
-        .writeByte(FORMAT_VERSION)
+        .writeByte(Format.CONSUMER_GROUP.getVersion())
         .writeBoolean(state == GroupState.STABLE)
         .writeInt(generationId)
         .writeString(protocolType)
@@ -271,7 +271,7 @@ final class ClassicGroup {
    * timeout.
    */
   void restoreState(WireReader reader) {
-    reader.readVersion("consumer group", FORMAT_VERSION);
+    Format.CONSUMER_GROUP.readVersion(reader);
     boolean isStable = reader.readBoolean();
     generationId = reader.readInt();
     protocolType = reader.readString();
