@@ -6,10 +6,13 @@ import dev.spillway.engine.aggregate.GroupTable;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.plan.ExpensiveCalls;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.result.RangeRowSource;
 import dev.spillway.engine.result.RankedRuns;
@@ -164,8 +167,14 @@ public final class WindowMerger {
   public Iterator<Set<String>> readLookupKeys(Lookup lookup, long windowStart, long windowEnd) {
     joinedRows.setColumnNames(Lookup.collectColumnNames(getView().listGroupExpressions()));
     var createFinalizer = getFinalizerFactory(windowStart, windowEnd);
+    Iterator<SortedRuns.Range> ranges = readRanges(_ -> {});
+    if (hasCandidates && runs == null && canRankBeforeJoins()) {
+      GroupTable table = (GroupTable) state;
+      int[] rankedGroups = createFinalizer.apply(table).listRankedGroups();
+      ranges = List.of(new SortedRuns.Range(table, rankedGroups)).iterator();
+    }
     return Iterators.flatten(
-        readRanges(_ -> {}),
+        ranges,
         range ->
             Iterators.transform(
                 IntStream.iterate(
@@ -182,6 +191,14 @@ public final class WindowMerger {
                           lookup, Arrays.copyOfRange(range.groups(), start, end), keys::add);
                   return keys;
                 }));
+  }
+
+  /** Returns whether ranking the candidates twice is cheap, and selects the same groups. */
+  private boolean canRankBeforeJoins() {
+    List<Expression> selection = getView().listSelectionExpressions();
+    return getView().topK().filter(TopK::isBoundedByLimit).isPresent()
+        && selection.stream().noneMatch(Lookup::occursIn)
+        && ExpensiveCalls.streamCalls(selection).findAny().isEmpty();
   }
 
   public JoinedRows getJoinedRows() {

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.running.ClosingPeriod;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.memory.MemoryUsage;
@@ -52,6 +53,13 @@ public final class Compactor {
 
   private void openOwnTasks(Compaction compaction) {
     PendingStage stage = compaction.getStages().getFirst();
+    if (stage
+        .getDefinition()
+        .findView()
+        .filter(view -> ClosingPeriod.contains(view.window(), context.getTimeMillis()))
+        .isPresent()) {
+      return;
+    }
     for (MergeTarget target : MergeTarget.listAll(stage)) {
       if (!tasks.containsKey(target) && stage.isPending(target.group()) && isOwner(stage, target)) {
         List<Scheduler> threads = context.threads().background();

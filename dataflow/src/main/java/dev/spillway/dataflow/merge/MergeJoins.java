@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
@@ -32,6 +33,9 @@ final class MergeJoins {
   /** Each lookup of a spilled row reads a whole block. */
   private static final int BLOCK_BYTES = 16 << 10;
 
+  /** The chunks of more keys could displace each other from the cache. */
+  private static final int MAX_PREFETCHED_KEY_CHARACTERS = 16 << 10;
+
   private final NodeContext context;
   private final PendingInterval interval;
   private final ComputeQueue.Sequence work;
@@ -47,6 +51,9 @@ final class MergeJoins {
 
   /** Whether rows of the current batch were dropped, because the disk has no space. */
   private volatile boolean hasOverflowed;
+
+  /** Some keys of a lookup, and the batches after them if there are any. */
+  private record Batch(Set<String> keys, Optional<Iterator<Set<String>>> following) {}
 
   /** {@code work} is the only user of what {@code merger} returns. */
   MergeJoins(
@@ -76,19 +83,42 @@ final class MergeJoins {
     }
     Lookup lookup = remaining.removeFirst();
     long endMillis = interval.endMillis();
-    submitWork(
+    readBatches(
+        lookup.tableId(),
         () -> merger.get().readLookupKeys(lookup, windowStartMillis, endMillis),
-        batches ->
-            readBatches(lookup.tableId(), batches, () -> loadRows(windowStartMillis, onLoaded)));
+        () -> loadRows(windowStartMillis, onLoaded));
   }
 
-  private void readBatches(int tableId, Iterator<Set<String>> batches, Runnable onRead) {
+  /** Each step on {@link #work} can wait for a core, so a single batch takes only one. */
+  private void readBatches(int tableId, Supplier<Iterator<Set<String>>> source, Runnable onRead) {
     submitWork(
-        () -> batches.hasNext() ? Optional.of(batches.next()) : Optional.<Set<String>>empty(),
-        batch ->
-            batch.ifPresentOrElse(
-                keys -> readRows(tableId, keys, () -> readBatches(tableId, batches, onRead)),
-                onRead));
+        () -> {
+          Iterator<Set<String>> batches = source.get();
+          Set<String> keys = batches.hasNext() ? batches.next() : Set.of();
+          return new Batch(keys, batches.hasNext() ? Optional.of(batches) : Optional.empty());
+        },
+        batch -> {
+          if (batch.following.isPresent()) {
+            readRows(tableId, batch.keys, () -> readBatches(tableId, batch.following::get, onRead));
+          } else if (batch.keys.isEmpty()) {
+            onRead.run();
+          } else {
+            schedulePrefetch(tableId, batch.keys);
+            readRows(tableId, batch.keys, onRead);
+          }
+        });
+  }
+
+  /** The next window probably joins the same keys, and should find their chunks in the cache. */
+  private void schedulePrefetch(int tableId, Set<String> keys) {
+    long lengthMillis = interval.endMillis() - interval.startMillis();
+    long leadMillis = Math.min(lengthMillis, StageGraph.PANE_MILLIS) / 2;
+    long delayMillis = interval.endMillis() + lengthMillis - leadMillis - context.getTimeMillis();
+    if (delayMillis > 0
+        && delayMillis < lengthMillis
+        && keys.stream().mapToLong(String::length).sum() <= MAX_PREFETCHED_KEY_CHARACTERS) {
+      context.tables().schedulePrefetch(tableId, keys, delayMillis, context.threads().rank());
+    }
   }
 
   /** A closed merge deletes its files, so its runs must not be read afterwards. */

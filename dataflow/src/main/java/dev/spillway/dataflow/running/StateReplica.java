@@ -39,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  *       merged that pane itself, or nothing is missing.
  *   <li>It prepares that step, for example by expiring the oldest one.
  * </ol>
+ *
+ * <p>Unless a merge waits, it starts nothing in a {@link ClosingPeriod}.
  */
 public final class StateReplica {
   /** The segments that are read at once. Later ones could be compacted before their turn. */
@@ -215,6 +217,9 @@ public final class StateReplica {
       return;
     }
     moveToStep(step);
+    if (canPostponeWork(step.view().window())) {
+      return;
+    }
     long paneStartMillis = log.getFirstPaneStart();
     List<StateSegment> segments = listNextSegments(Math.min(paneStartMillis, step.endMillis()));
     if (!segments.isEmpty()) {
@@ -228,6 +233,15 @@ public final class StateReplica {
     if (paneStartMillis >= step.startMillis() && !tryFinishStep(step, paneStartMillis)) {
       prepareStep(step);
     }
+  }
+
+  /** A replica that lacks more than the latest pane has no time to spare. */
+  private boolean canPostponeWork(Window window) {
+    long nowMillis = context.getTimeMillis();
+    return isLoaded
+        && requests.isEmpty()
+        && ClosingPeriod.contains(window, nowMillis)
+        && inputEndMillis >= ClosingPeriod.getPreviousPaneStart(window, nowMillis);
   }
 
   private Optional<Step> findCurrentStep() {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableReader implements LogListener {
   private static final long CLEANING_INTERVAL_MILLIS = 1_000;
   private static final long READ_TIMEOUT_SECONDS = 5;
+  private static final long PREFETCH_TIMEOUT_MILLIS = 500;
 
   private final ReplicatedLog log;
   private final Scheduler mainLoop;
@@ -206,6 +207,18 @@ public final class TableReader implements LogListener {
     activeReads.add(read);
     read.startSearch();
     return read;
+  }
+
+  /** Loads the chunks with the latest rows of {@code keys} into the cache, after a delay. */
+  public void schedulePrefetch(
+      int tableId, Collection<String> keys, long delayMillis, Executor work) {
+    mainLoop.schedule(
+        TimeUnit.MILLISECONDS.toNanos(delayMillis),
+        () -> {
+          Read read =
+              startRead(new Query(tableId, 0, Long.MAX_VALUE, keys), work, (_, _) -> {}, () -> {});
+          mainLoop.schedule(TimeUnit.MILLISECONDS.toNanos(PREFETCH_TIMEOUT_MILLIS), read::cancel);
+        });
   }
 
   /** Returns the table of each unfinished read that has started before {@code timeMillis}. */

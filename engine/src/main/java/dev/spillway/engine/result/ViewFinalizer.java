@@ -113,6 +113,11 @@ public final class ViewFinalizer {
     }
   }
 
+  /** Returns the groups that {@link #openRows} ranks within the limit of the top-k. */
+  public int[] listRankedGroups() {
+    return rankGroups(table.listGroups()).getRanking().groups;
+  }
+
   /** Returns the candidates among {@code offeredGroups}, for each result group. */
   public List<Candidates> selectCandidates(int[] offeredGroups, KeyGroups rankingGroups) {
     resultGroups = rankingGroups;
