@@ -1,9 +1,9 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.dataflow.running.ClosingPeriod;
 import dev.spillway.dataflow.exchange.Assignment;
 import dev.spillway.dataflow.exchange.MergeTarget;
 import dev.spillway.dataflow.memory.MemoryUsage;
+import dev.spillway.dataflow.running.ClosingPeriod;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.log.state.window.Compaction;
 import dev.spillway.log.state.window.PendingStage;

@@ -1,6 +1,5 @@
 package dev.spillway.dataflow.merge;
 
-import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
@@ -8,6 +7,7 @@ import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.engine.JoinedRows;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingStage;
 import java.util.ArrayDeque;

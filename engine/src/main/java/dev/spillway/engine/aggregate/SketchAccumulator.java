@@ -1,11 +1,10 @@
 package dev.spillway.engine.aggregate;
 
-import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.aggregate.sketch.DenseRegisters;
+import dev.spillway.engine.aggregate.sketch.MergedRegisters;
 import dev.spillway.engine.aggregate.sketch.Registers;
-import dev.spillway.engine.aggregate.sketch.SparseRegisters;
+import dev.spillway.engine.aggregate.sketch.SketchCodec;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
@@ -13,29 +12,21 @@ import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * APPROX_COUNT_DISTINCT. One instance either merges states or holds steps, but not both.
- *
- * <p>A stored state is the number of used registers and their entries, in ascending order. Each has
- * the number of unused registers since the previous one in place of its index, which makes it one
- * or two bytes. Stored states depend on {@link #hashValue}, so that cannot change.
- */
-final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
-  /** More sparse entries would take as much memory as dense registers. */
-  private static final int MAX_SPARSE_COUNT = 640;
+/** APPROX_COUNT_DISTINCT. Stored states depend on {@link #hashValue}, so that cannot change. */
+final class SketchAccumulator implements LargeAccumulator {
+  private static final MergedRegisters NO_INPUT = new MergedRegisters();
 
   /** Null for a group without input. */
-  private @Nullable Registers[] registersByGroup = {};
+  private @Nullable MergedRegisters[] registersByGroup = {};
 
   private long registerBytes;
 
   @Override
   public SlidingAccumulator createSliding() {
-    return new SketchAccumulator();
+    return new SlidingSketchAccumulator();
   }
 
   @Override
@@ -50,12 +41,12 @@ final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
 
   @Override
   public void addRows(ValueVector input, Selection selection, int[] groupByRow) {
+    int[] entry = new int[1];
     for (int index = 0; index < selection.count; index++) {
       int row = selection.rows[index];
       if (!input.isAbsent(row)) {
-        Registers registers = prepareMerge(groupByRow[row], 1);
-        registers.addEntry(Registers.toEntry(hashValue(input, row)));
-        putRegisters(groupByRow[row], registers);
+        entry[0] = Registers.toEntry(hashValue(input, row));
+        addEntries(groupByRow[row], entry, 1);
       }
     }
   }
@@ -74,32 +65,16 @@ final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
     return hash ^ (hash >>> 31);
   }
 
-  /** As {@link #takeRegisters}, in the form that suits {@code addedCount} further entries. */
-  private Registers prepareMerge(int group, int addedCount) {
-    Registers registers = takeRegisters(group);
-    if (registers instanceof SparseRegisters sparse) {
-      if (sparse.getUsedCount() + addedCount > MAX_SPARSE_COUNT) {
-        return new DenseRegisters(sparse);
-      }
-      sparse.reserve(addedCount);
-    }
-    return registers;
-  }
-
-  /** Returns the group's registers for a change, which must end with {@link #putRegisters}. */
-  private Registers takeRegisters(int group) {
-    Registers registers = registersByGroup[group];
+  private void addEntries(int group, int[] entries, int count) {
+    MergedRegisters registers = registersByGroup[group];
     if (registers == null) {
-      return new SparseRegisters();
+      registers = new MergedRegisters();
+      registersByGroup[group] = registers;
+    } else {
+      registerBytes -= registers.getMemoryBytes();
     }
-    registerBytes -= registers.getMemoryBytes();
-    return registers;
-  }
-
-  private void putRegisters(int group, Registers registers) {
-    boolean isEmpty = registers.getUsedCount() == 0;
-    registersByGroup[group] = isEmpty ? null : registers;
-    registerBytes += isEmpty ? 0 : registers.getMemoryBytes();
+    registers.addEntries(entries, count);
+    registerBytes += registers.getMemoryBytes();
   }
 
   @Override
@@ -115,100 +90,47 @@ final class SketchAccumulator implements LargeAccumulator, SlidingAccumulator {
   @Override
   public void write(WireWriter writer, int[] groups) {
     for (int group : groups) {
-      Registers registers = registersByGroup[group];
-      int[] entries = registers == null ? new int[0] : registers.listEntries();
-      writer.writeVarInt(entries.length);
-      int nextRegister = 0;
-      for (int entry : entries) {
-        writer.writeVarInt(entry - Registers.createEntry(nextRegister, 0));
-        nextRegister = Registers.getEntryRegister(entry) + 1;
-      }
+      MergedRegisters registers = Objects.requireNonNullElse(registersByGroup[group], NO_INPUT);
+      SketchCodec.writeEntries(writer, registers.listEntries(), registers.getUsedCount());
     }
-  }
-
-  private static int[] readEntries(WireReader reader) {
-    int[] entries = new int[reader.readCount()];
-    int nextRegister = 0;
-    for (int index = 0; index < entries.length; index++) {
-      int relativeEntry = reader.readVarInt();
-      int register = nextRegister + Registers.getEntryRegister(relativeEntry);
-      int rank = Registers.getEntryRank(relativeEntry);
-      if (register >= Registers.REGISTER_COUNT || rank == 0 || rank > Registers.MAX_RANK) {
-        throw new FormatException("a sketch has the rank " + rank + " in register " + register);
-      }
-      entries[index] = Registers.createEntry(register, rank);
-      nextRegister = register + 1;
-    }
-    return entries;
   }
 
   @Override
   public void merge(WireReader reader, int[] groups) {
+    SketchCodec codec = new SketchCodec();
     for (int group : groups) {
-      int[] entries = readEntries(reader);
-      Registers registers = prepareMerge(group, entries.length);
-      for (int entry : entries) {
-        registers.addEntry(entry);
+      int count = codec.readEntries(reader);
+      if (count > 0) {
+        addEntries(group, codec.getEntries(), count);
       }
-      putRegisters(group, registers);
-    }
-  }
-
-  @Override
-  public void addStep(WireReader states, int[] groups, int step) {
-    for (int group : groups) {
-      int[] entries = readEntries(states);
-      SparseRegisters registers = (SparseRegisters) takeRegisters(group);
-      registers.reserve(entries.length);
-      for (int entry : entries) {
-        registers.addStepEntry(entry, step);
-      }
-      putRegisters(group, registers);
-    }
-  }
-
-  @Override
-  public void expireStep(WireReader states, int[] groups, int step) {
-    for (int group : groups) {
-      SparseRegisters registers = (SparseRegisters) takeRegisters(group);
-      int[] entries = readEntries(states);
-      for (int entry : entries) {
-        registers.removeStepEntry(entry, step);
-      }
-      registers.shrink();
-      putRegisters(group, registers);
     }
   }
 
   @Override
   public void validate(WireReader reader, int groupCount, DataType type) {
+    SketchCodec codec = new SketchCodec();
     for (int index = 0; index < groupCount; index++) {
-      var _ = readEntries(reader);
+      var _ = codec.readEntries(reader);
     }
   }
 
   @Override
   public void load(int group, ValueVector result, int row) {
-    Registers registers = registersByGroup[group];
-    result.setRaw(row, registers == null ? 0 : registers.estimateCount());
+    result.setRaw(row, estimateUnion(group, null));
   }
 
   @Override
   public void loadWith(
       int group, Accumulator pending, int pendingGroup, ValueVector result, int row) {
-    Registers registers = registersByGroup[group];
-    Registers pendingRegisters = ((SketchAccumulator) pending).registersByGroup[pendingGroup];
-    if (registers == null) {
-      pending.load(pendingGroup, result, row);
-    } else if (pendingRegisters == null) {
-      load(group, result, row);
-    } else {
-      result.setRaw(row, registers.estimateUnion(pendingRegisters));
-    }
+    result.setRaw(
+        row, ((SketchAccumulator) pending).estimateUnion(pendingGroup, registersByGroup[group]));
   }
 
-  @Override
-  public void setHelperThreads(List<? extends Executor> threads) {
-    // A group has at most 16,384 registers, which one thread merges in microseconds.
+  /**
+   * Returns the estimate of {@code group} after a merge with {@code other}, and changes neither.
+   */
+  long estimateUnion(int group, @Nullable Registers other) {
+    MergedRegisters own = Objects.requireNonNullElse(registersByGroup[group], NO_INPUT);
+    return other == null ? own.estimateCount() : other.estimateUnion(own);
   }
 }

@@ -8,7 +8,7 @@ package dev.spillway.engine.aggregate.sketch;
  * <p>An <em>entry</em> is a register's index and a rank in one int. The estimate depends only on
  * the final ranks, so it has the same bits for any order of values and any form of the registers.
  */
-public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
+public abstract sealed class Registers permits MergedRegisters, SlidingRegisters {
   static final int INDEX_BITS = 14;
   public static final int REGISTER_COUNT = 1 << INDEX_BITS;
   static final int RANK_BITS = 6;
@@ -17,6 +17,8 @@ public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   public static final int MAX_RANK = 48;
 
   private static final double ALPHA = 0.5 / StrictMath.log(2);
+
+  private static final double MIN_POWER = 0x1p-100;
 
   /** The number of registers whose rank is above 0. */
   private int usedCount;
@@ -44,12 +46,6 @@ public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   /** Returns 0 for a register that no value has selected. */
   abstract int getRank(int register);
 
-  /** Raises the entry's register to the entry's rank, unless it is higher already. */
-  public abstract void addEntry(int entry);
-
-  /** Returns the entries of the used registers, in ascending order. */
-  public abstract int[] listEntries();
-
   public abstract long getMemoryBytes();
 
   public final int getUsedCount() {
@@ -63,7 +59,7 @@ public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   }
 
   private static long getInverse(int rank) {
-    return rank == 0 ? 0 : 1L << (MAX_RANK - rank);
+    return (long) Integer.signum(rank) << (MAX_RANK - rank);
   }
 
   public final long estimateCount() {
@@ -71,12 +67,14 @@ public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
   }
 
   /** Returns the estimate after a merge with {@code other}, and changes neither. */
-  public final long estimateUnion(Registers other) {
+  public final long estimateUnion(MergedRegisters other) {
     int unionUsedCount = usedCount;
     long unionSum = inverseSum;
-    for (int entry : other.listEntries()) {
+    int[] entries = other.listEntries();
+    for (int index = 0; index < other.getUsedCount(); index++) {
+      int entry = entries[index];
       int rank = getRank(getEntryRegister(entry));
-      unionUsedCount += rank == 0 ? 1 : 0;
+      unionUsedCount += 1 - Integer.signum(rank);
       unionSum += getInverse(Math.max(rank, getEntryRank(entry))) - getInverse(rank);
     }
     return estimateCount(unionUsedCount, unionSum);
@@ -92,7 +90,8 @@ public abstract sealed class Registers permits SparseRegisters, DenseRegisters {
     }
     double power = 1 - (double) usedCount / REGISTER_COUNT;
     double unusedTerm = power;
-    for (double weight = 1; power > 0; weight *= 2) {
+    // Smaller powers change no bit of the sum, and multiplying subnormal numbers is slow.
+    for (double weight = 1; power > MIN_POWER; weight *= 2) {
       power *= power;
       unusedTerm += weight * power;
     }

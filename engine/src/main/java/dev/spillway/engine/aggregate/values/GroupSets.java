@@ -46,8 +46,10 @@ public abstract class GroupSets {
   private final SpilledLeaves spilledLeaves;
   private final Map<Integer, List<Run>> runsByGroup = new HashMap<>();
 
-  /** Null for a group without values in memory. */
+  /** Null for a group without values in memory, or with its only one in {@link #singles}. */
   private @Nullable ValueSet[] sets = {};
+
+  private final SingleValues singles;
 
   private long setBytes;
   private HelperThreads helpers = HelperThreads.NONE;
@@ -59,6 +61,7 @@ public abstract class GroupSets {
     emptySet = runCodec.createBatch().entries;
     spilledLeaves = new SpilledLeaves(runCodec);
     rows = new RowBuffer(stateCodec.hasTexts());
+    singles = new SingleValues(runCodec);
   }
 
   /** Sets the result of the union of two sets in memory, without building that union. */
@@ -69,10 +72,11 @@ public abstract class GroupSets {
 
   public final void grow(int capacity) {
     sets = Arrays.copyOf(sets, capacity);
+    singles.grow(capacity);
   }
 
   public final long getMemoryBytes() {
-    return 4L * sets.length + setBytes + rows.getMemoryBytes();
+    return 4L * sets.length + setBytes + singles.getMemoryBytes() + rows.getMemoryBytes();
   }
 
   public final void setHelperThreads(List<? extends Executor> threads) {
@@ -128,6 +132,12 @@ public abstract class GroupSets {
   }
 
   private ValueSet getSet(int group) {
+    ValueSet set = getTree(group);
+    return singles.contains(group) ? singles.createPage(group) : set;
+  }
+
+  /** As {@link #getSet}, but a group in {@link #singles} is empty. */
+  private ValueSet getTree(int group) {
     if (!rows.isEmpty()) {
       drainRows();
     }
@@ -135,15 +145,25 @@ public abstract class GroupSets {
     return set == null ? emptySet : set;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void addBatch(int group, ValueBatch batch) {
     if (batch.entries.size == 0) {
       return;
     }
     ValueSet set = sets[group];
-    setBytes -= set == null ? 0 : set.getMemoryBytes();
-    set = (set == null ? emptySet.createEmpty() : set).addBatch(batch, getHelperThreads());
+    if (set != null) {
+      setBytes -= set.getMemoryBytes();
+    } else if (singles.tryAdd(group, batch.entries)) {
+      return;
+    } else {
+      set = singles.contains(group) ? singles.removePage(group) : emptySet.createEmpty();
+    }
+    set = set.addBatch(batch, getHelperThreads());
     setBytes += set.getSize() == 0 ? 0 : set.getMemoryBytes();
-    sets[group] = set.getSize() == 0 ? null : set;
+    // Storing the same reference again would make the collector scan that part of the array.
+    if (set.getSize() == 0 || set != sets[group]) {
+      sets[group] = set.getSize() == 0 ? null : set;
+    }
   }
 
   /**
@@ -185,7 +205,8 @@ public abstract class GroupSets {
     long byteCount = 0;
     for (int group : groups) {
       byteCount +=
-          isLarge(group, maxSetBytes) ? 0 : getSet(group).getMemoryBytes() - EMPTY_PAGE_BYTES;
+          isLarge(group, maxSetBytes) ? 0 : getTree(group).getMemoryBytes() - EMPTY_PAGE_BYTES;
+      byteCount += singles.contains(group) ? Long.BYTES : 0;
     }
     return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
   }
@@ -193,12 +214,12 @@ public abstract class GroupSets {
   /** Returns whether the group's values may be on disk, or take more than {@code maxSetBytes}. */
   public final boolean isLarge(int group, int maxSetBytes) {
     return hasRuns(group)
-        || (getSpilledBytes() > 0 && getSet(group) instanceof ValueBranch)
+        || (getSpilledBytes() > 0 && getTree(group) instanceof ValueBranch)
         || exceedsMemory(group, maxSetBytes);
   }
 
   private boolean exceedsMemory(int group, int maxSetBytes) {
-    ValueSet set = getSet(group);
+    ValueSet set = getTree(group);
     return set.getSize() > 0
         && set.getMemoryBytes() - EMPTY_PAGE_BYTES > Math.max(maxSetBytes, MIN_SLICE_BYTES);
   }
@@ -290,7 +311,7 @@ public abstract class GroupSets {
   /** Reverses {@link #spillLargeSets}. */
   public final void loadSpilledSets() {
     for (int group = 0; group < sets.length && getSpilledBytes() > 0; group++) {
-      if (getSet(group) instanceof ValueBranch) {
+      if (getTree(group) instanceof ValueBranch) {
         replaceSet(group, spilledLeaves::loadSet);
       }
     }

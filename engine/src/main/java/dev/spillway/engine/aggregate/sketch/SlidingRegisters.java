@@ -1,20 +1,23 @@
 package dev.spillway.engine.aggregate.sketch;
 
-import java.util.Arrays;
-
 /**
- * A hash table of the used registers, for a small count or a sliding window.
+ * A hash table of the used registers, for a sliding window.
  *
- * <p>In a sliding window, a register keeps each rank that no later step has reached, because that
- * rank becomes its highest once the older steps have expired. If steps 1 to 4 have the ranks 5, 2,
- * 3 and 1, it keeps 5, 3 and 1. That is two or three entries on average, for any number of steps.
+ * <p>A register keeps each rank that no later step has reached, because that rank becomes its
+ * highest once the older steps have expired. If steps 1 to 4 have the ranks 5, 2, 3 and 1, it keeps
+ * 5, 3 and 1. That is two or three entries on average, for any number of steps.
  *
  * <p>The table uses linear probing, and a register's home slot is its index scaled to the table. So
  * one scan finds all entries of a register, and ascending registers are read in memory order.
  */
-public final class SparseRegisters extends Registers {
+public final class SlidingRegisters extends Registers {
   private static final int MIN_SLOT_COUNT = 4;
   private static final int OBJECT_BYTES = 48;
+
+  /** Such a table is four times as large as {@link #ranks}. */
+  private static final int MIN_CACHED_SLOT_COUNT = REGISTER_COUNT / 2;
+
+  private static final byte[] NO_RANKS = {};
 
   /**
    * The step in the high half and the entry in the low half, or 0 if free. At most 5/8 are used.
@@ -23,8 +26,15 @@ public final class SparseRegisters extends Registers {
 
   private int size;
 
+  /** The highest rank of each register if the table is large, which a step reads without a scan. */
+  private byte[] ranks = NO_RANKS;
+
   @Override
   int getRank(int register) {
+    return ranks.length > 0 ? ranks[register] : findRank(register);
+  }
+
+  private int findRank(int register) {
     int rank = 0;
     for (int slot = getHomeSlot(register); slots[slot] != 0; slot = getNextSlot(slot)) {
       int entry = (int) slots[slot];
@@ -33,16 +43,23 @@ public final class SparseRegisters extends Registers {
     return rank;
   }
 
-  /** {@link #reserve} must have made space for the entry. */
-  @Override
-  public void addEntry(int entry) {
-    if (getEntryRank(entry) > getRank(getEntryRegister(entry))) {
-      addStepEntry(entry, 0);
+  /** Adds the first {@code count} of {@code entries}, which are those of the latest step. */
+  public void addStep(int[] entries, int count, int step) {
+    reserve(count);
+    for (int index = 0; index < count; index++) {
+      addStepEntry(entries[index], step);
     }
   }
 
-  /** Adds an entry of the latest step. {@link #reserve} must have made space for it. */
-  public void addStepEntry(int entry, int step) {
+  /** Removes the arguments of the oldest {@link #addStep}. */
+  public void expireStep(int[] entries, int count, int step) {
+    for (int index = 0; index < count; index++) {
+      removeStepEntry(entries[index], step);
+    }
+    shrink();
+  }
+
+  private void addStepEntry(int entry, int step) {
     int register = getEntryRegister(entry);
     int oldRank = 0;
     int slot = getHomeSlot(register);
@@ -58,31 +75,38 @@ public final class SparseRegisters extends Registers {
     }
     slots[slot] = createSlot(entry, step);
     size++;
-    noteRankChange(oldRank, Math.max(oldRank, getEntryRank(entry)));
+    setRank(register, oldRank, Math.max(oldRank, getEntryRank(entry)));
   }
 
   /** Removes an entry of the oldest step, unless a later step has displaced it. */
-  public void removeStepEntry(int entry, int step) {
+  private void removeStepEntry(int entry, int step) {
     int register = getEntryRegister(entry);
     for (int slot = getHomeSlot(register); slots[slot] != 0; slot = getNextSlot(slot)) {
       if (slots[slot] == createSlot(entry, step)) {
         removeSlot(slot);
-        int newRank = getRank(register);
-        noteRankChange(Math.max(newRank, getEntryRank(entry)), newRank);
+        int newRank = findRank(register);
+        setRank(register, Math.max(newRank, getEntryRank(entry)), newRank);
         return;
       }
     }
   }
 
+  private void setRank(int register, int oldRank, int newRank) {
+    noteRankChange(oldRank, newRank);
+    if (ranks.length > 0) {
+      ranks[register] = (byte) newRank;
+    }
+  }
+
   /** Ensures that {@code addedCount} further entries fit. */
-  public void reserve(int addedCount) {
+  private void reserve(int addedCount) {
     if (countRequiredSlots(size + addedCount) > slots.length) {
       resize(countRequiredSlots(size + addedCount));
     }
   }
 
   /** Frees the memory of a table that is far larger than its entries need. */
-  public void shrink() {
+  private void shrink() {
     if (4 * countRequiredSlots(size) < slots.length) {
       resize(2 * countRequiredSlots(size));
     }
@@ -95,9 +119,14 @@ public final class SparseRegisters extends Registers {
   private void resize(int minSlotCount) {
     long[] oldSlots = slots;
     slots = new long[Integer.highestOneBit(2 * minSlotCount - 1)];
+    ranks = slots.length < MIN_CACHED_SLOT_COUNT ? NO_RANKS : new byte[REGISTER_COUNT];
     for (long content : oldSlots) {
       if (content != 0) {
-        int slot = getHomeSlot(getEntryRegister((int) content));
+        int register = getEntryRegister((int) content);
+        if (ranks.length > 0) {
+          ranks[register] = (byte) Math.max(ranks[register], getEntryRank((int) content));
+        }
+        int slot = getHomeSlot(register);
         while (slots[slot] != 0) {
           slot = getNextSlot(slot);
         }
@@ -133,22 +162,8 @@ public final class SparseRegisters extends Registers {
     return (slot + 1) & (slots.length - 1);
   }
 
-  /** Only for registers without steps, which have one entry each. */
-  @Override
-  public int[] listEntries() {
-    int[] entries = new int[size];
-    int count = 0;
-    for (long content : slots) {
-      if (content != 0) {
-        entries[count++] = (int) content;
-      }
-    }
-    Arrays.sort(entries);
-    return entries;
-  }
-
   @Override
   public long getMemoryBytes() {
-    return OBJECT_BYTES + 8L * slots.length;
+    return OBJECT_BYTES + 8L * slots.length + ranks.length;
   }
 }
