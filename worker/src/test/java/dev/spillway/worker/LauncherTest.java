@@ -176,7 +176,8 @@ class LauncherTest {
                 List.of(workerId),
                 "a",
                 report.startTimeouts(),
-                report.needsOwnedWorkers()));
+                report.needsOwnedWorkers(),
+                report.cpus()));
   }
 
   private static LauncherReport awaitEndedWorkers(Peer link) throws InterruptedException {

@@ -6,6 +6,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.engine.SyntheticInput;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.transport.Address;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
@@ -47,7 +48,15 @@ public final class ProtocolFuzzTest {
                 new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
             join(
-                new LauncherReport(1, 2, 3, List.of(1L, 2L), "a", StartTimeouts.DEFAULT, true)
+                new LauncherReport(
+                        1,
+                        2,
+                        3,
+                        List.of(1L, 2L),
+                        "a",
+                        StartTimeouts.DEFAULT,
+                        true,
+                        new CpuSet("host", List.of(0, 1)))
                     .encode()));
     Path corpus = Files.createDirectories(Path.of("target/corpus/ProtocolFuzzTest"));
     Random random = new Random(1);

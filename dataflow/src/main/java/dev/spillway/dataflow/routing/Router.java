@@ -8,6 +8,7 @@ import dev.spillway.dataflow.routing.executor.RouterMetrics;
 import dev.spillway.dataflow.routing.isolation.ExecutorMonitor;
 import dev.spillway.dataflow.routing.scaling.ArrivalRate;
 import dev.spillway.dataflow.routing.scaling.Launches;
+import dev.spillway.dataflow.routing.scaling.NodeHeadroom;
 import dev.spillway.dataflow.routing.scaling.RemoteLauncher;
 import dev.spillway.dataflow.routing.scaling.Scaler;
 import dev.spillway.dataflow.routing.scaling.WorkerFleet;
@@ -30,6 +31,7 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.WorkerIdentity;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.ResidentControl;
@@ -75,10 +77,12 @@ public final class Router implements JobRunner {
   private final ArrivalRate arrivals;
   private final ArrivalRate clusterArrivals;
   private final Scaler scaler;
+  private final NodeHeadroom headroom;
   private final List<RemoteLauncher> remoteLaunchers = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private Membership membership = Membership.EMPTY;
   private LauncherRequest.Configure launcherConfiguration = LauncherRequest.Configure.EMPTY;
+  private CpuSet nodeCpus = CpuSet.UNKNOWN;
   private long lastTickNanos;
   private boolean wasReshaped;
 
@@ -117,6 +121,7 @@ public final class Router implements JobRunner {
     arrivals = new ArrivalRate(lastTickNanos, 0);
     clusterArrivals = new ArrivalRate(lastTickNanos, 0);
     scaler = new Scaler(arrivals, clusterArrivals, lastTickNanos);
+    headroom = new NodeHeadroom(config.nodeCores());
   }
 
   public void start() {
@@ -148,6 +153,12 @@ public final class Router implements JobRunner {
 
   public void addLauncher(WorkerLauncher launcher) {
     launches.addLauncher(launcher, clock.getMonotonicNanos());
+  }
+
+  /** Takes the load of the node's {@code cpus}, as {@link NodeHeadroom#addSample} describes. */
+  public void recordCpuLoad(CpuSet cpus, double busyShare) {
+    nodeCpus = cpus;
+    headroom.addSample(busyShare);
   }
 
   @Override
@@ -266,6 +277,8 @@ public final class Router implements JobRunner {
             plans.getMeanNanosPerRecord(),
             plans.getBacklogNanos(),
             measureLocalCores(nowNanos),
+            // Workers on the node's own CPUs would not relieve it.
+            launches.hasLauncherOutside(nodeCpus) ? headroom.getCores() : Double.POSITIVE_INFINITY,
             readyWorkerCount,
             pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
             plans.getPlans().stream().allMatch(dispatcher.assignments::canBorrow),
@@ -275,18 +288,21 @@ public final class Router implements JobRunner {
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
     fleet.resize(target, nowNanos);
     dispatcher.selector.setResidentLimit(
-        canSpareResidents(load, nowNanos) ? config.localCores() : Double.POSITIVE_INFINITY);
+        canSpareResidents(load, nowNanos)
+            ? Math.min(config.getLocalCores(), load.headroomCores())
+            : Double.POSITIVE_INFINITY);
     metrics.demandCores.set(scaler.getOwnCores());
     if (wasReshaped != fleet.isReshaped()) {
       wasReshaped = !wasReshaped;
       LOG.info(
-          "{} plan: {} workers for {} records/s in the cluster at {} ns each, {} ms of backlog, {}% local core",
+          "{} plan: {} workers for {} records/s in the cluster at {} ns each, {} ms of backlog, {}% local core, {}% headroom",
           wasReshaped ? "Burst" : "Steady",
           launches.getPendingCount() + pool.getWorkerCount(),
           Math.round(clusterArrivals.getMeanRate(100)),
           Math.round(load.nanosPerRecord()),
           load.backlogNanos() / MILLISECOND,
-          Math.round(100 * load.localCores()));
+          Math.round(100 * load.localCores()),
+          Math.round(100 * headroom.getCores()));
     }
   }
 
@@ -314,7 +330,8 @@ public final class Router implements JobRunner {
             ownCores * Math.max(1, sharedCount / Math.max(1, load.readyWorkerCount())),
             fleet.getHostCores());
     return workerCores
-            >= Math.min(SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.localCores())
+            >= Math.min(
+                SPARE_DEMAND_FACTOR * demandCores, SPARE_LOCAL_FACTOR * config.getLocalCores())
         && !(fleet.isExhausted() && StragglerMonitor.isOverloaded(estimateBacklogMillis(nowNanos)));
   }
 
@@ -326,7 +343,7 @@ public final class Router implements JobRunner {
     }
     return monitor.areResidentsUnusable()
         ? 0
-        : Math.clamp(cores, config.localCores() * MIN_LOCAL_SHARE, config.localCores());
+        : Math.clamp(cores, config.getLocalCores() * MIN_LOCAL_SHARE, config.getLocalCores());
   }
 
   private long estimateBacklogMillis(long nowNanos) {
@@ -348,7 +365,7 @@ public final class Router implements JobRunner {
     double hostCores = fleet.getHostCores();
     return (hostCores > 0 ? Math.min(cores, hostCores) : cores)
         + borrowedCores
-        + Math.max(residentCores, config.localCores() / 2);
+        + Math.max(residentCores, config.getLocalCores() / 2);
   }
 
   private final class ProcessListener implements ExecutorSupervisor.Listener {

@@ -4,7 +4,7 @@ package dev.spillway.dataflow.routing;
  * The settings of a router.
  *
  * @param residentCount resident executors that the node runs
- * @param localCores the cores that those executors can use without delaying the node
+ * @param nodeCores the cores of the node and those executors
  * @param minWorkers the workers that the whole cluster keeps at any load
  * @param maxWorkers the most workers in the whole cluster; 0 turns reshaping off
  * @param forcedWorkers if above 0, the cluster's number of workers during any burst. It wastes
@@ -14,7 +14,7 @@ package dev.spillway.dataflow.routing;
  */
 public record RouterConfig(
     int residentCount,
-    double localCores,
+    double nodeCores,
     int minWorkers,
     int maxWorkers,
     int forcedWorkers,
@@ -26,10 +26,9 @@ public record RouterConfig(
   private static final int MAX_RESIDENT_COUNT = 8;
 
   public RouterConfig {
-    if (residentCount < 1 || !(localCores > 0)) {
+    if (residentCount < 1 || !(nodeCores > 0)) {
       throw new IllegalArgumentException(
-          "residentCount %d and localCores %s must be positive"
-              .formatted(residentCount, localCores));
+          "residentCount %d and nodeCores %s must be positive".formatted(residentCount, nodeCores));
     }
     if (maxWorkers < 0 || forcedWorkers < 0 || warmUpMillis < 0) {
       throw new IllegalArgumentException(
@@ -38,48 +37,39 @@ public record RouterConfig(
     }
   }
 
-  /** Returns the defaults for a node with {@code nodeCores}, of which I/O and merging take half. */
   public static RouterConfig forNodeCores(double nodeCores) {
     int residentCount = Math.clamp(Math.round(nodeCores / 2), 1, MAX_RESIDENT_COUNT);
-    double localCores = Math.min(nodeCores / 2, 0.8 * residentCount);
     return new RouterConfig(
-        residentCount, localCores, 0, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
+        residentCount, nodeCores, 0, DEFAULT_MAX_WORKERS, 0, true, DEFAULT_WARM_UP_MILLIS);
+  }
+
+  /** Returns the cores that the resident executors can use if I/O and merging take half. */
+  public double getLocalCores() {
+    return Math.min(nodeCores / 2, 0.8 * residentCount);
   }
 
   public RouterConfig withMinWorkers(int count) {
     return new RouterConfig(
-        residentCount,
-        localCores,
-        count,
-        maxWorkers,
-        forcedWorkers,
-        isHedgingEnabled,
-        warmUpMillis);
+        residentCount, nodeCores, count, maxWorkers, forcedWorkers, isHedgingEnabled, warmUpMillis);
   }
 
   public RouterConfig withMaxWorkers(int count) {
     return new RouterConfig(
-        residentCount,
-        localCores,
-        minWorkers,
-        count,
-        forcedWorkers,
-        isHedgingEnabled,
-        warmUpMillis);
+        residentCount, nodeCores, minWorkers, count, forcedWorkers, isHedgingEnabled, warmUpMillis);
   }
 
   public RouterConfig withForcedWorkers(int count) {
     return new RouterConfig(
-        residentCount, localCores, minWorkers, maxWorkers, count, isHedgingEnabled, warmUpMillis);
+        residentCount, nodeCores, minWorkers, maxWorkers, count, isHedgingEnabled, warmUpMillis);
   }
 
   public RouterConfig withHedging(boolean isEnabled) {
     return new RouterConfig(
-        residentCount, localCores, minWorkers, maxWorkers, forcedWorkers, isEnabled, warmUpMillis);
+        residentCount, nodeCores, minWorkers, maxWorkers, forcedWorkers, isEnabled, warmUpMillis);
   }
 
   public RouterConfig withWarmUpMillis(int millis) {
     return new RouterConfig(
-        residentCount, localCores, minWorkers, maxWorkers, forcedWorkers, isHedgingEnabled, millis);
+        residentCount, nodeCores, minWorkers, maxWorkers, forcedWorkers, isHedgingEnabled, millis);
   }
 }

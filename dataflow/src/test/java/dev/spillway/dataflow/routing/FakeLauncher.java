@@ -2,6 +2,7 @@ package dev.spillway.dataflow.routing;
 
 import dev.spillway.dataflow.routing.scaling.WorkerLauncher;
 import dev.spillway.dataflow.runtime.Nanos;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class FakeLauncher implements WorkerLauncher {
   int coreCount = 1_000;
   int slotCount = 1_000;
   long extraDelayMillis;
+  CpuSet cpus = CpuSet.UNKNOWN;
   String zone = "";
   StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
 
@@ -40,6 +42,11 @@ final class FakeLauncher implements WorkerLauncher {
   @Override
   public StartTimeouts getStartTimeouts() {
     return startTimeouts;
+  }
+
+  @Override
+  public CpuSet getCpus() {
+    return cpus;
   }
 
   @Override

@@ -156,7 +156,7 @@ class ScalerTest {
 
   @Test
   void collapsesQuicklyAfterADemandThatVariesAroundTheLocalCapacity() {
-    double capacityRate = CONFIG.localCores() * 1e9 / fixture.nanosPerRecord;
+    double capacityRate = CONFIG.getLocalCores() * 1e9 / fixture.nanosPerRecord;
     fixture.runLoad(NORMAL_RATE, 6_000);
     fixture.runLoad(millis -> capacityRate * (millis / 2_000 % 2 == 0 ? 1.2 : 0.9), 14_000);
     assertThat(fixture.getWorkers()).isNotEmpty();

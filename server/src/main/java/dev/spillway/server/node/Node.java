@@ -3,6 +3,7 @@ package dev.spillway.server.node;
 import dev.spillway.codec.Release;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
+import dev.spillway.dataflow.routing.scaling.NodeHeadroom;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.log.ReplicatedLog;
@@ -32,6 +33,7 @@ import dev.spillway.transport.netty.EventLoops;
 import dev.spillway.transport.netty.NettyTransport;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.TlsSettings;
+import dev.spillway.worker.process.CpuMeter;
 import dev.spillway.worker.process.ResidentExecutors;
 import dev.spillway.worker.process.WorkerCommand;
 import io.netty.channel.EventLoopGroup;
@@ -138,6 +140,7 @@ public final class Node implements AutoCloseable {
         .thenRunAsync(dataflow::start, mainLoop)
         .join();
     log.start();
+    startCpuMeter(router, mainLoop);
     new ResultArchiver(log, mainLoop, registry).start();
     MirrorFeed mirrors = dataflow.getMirrorFeed();
     executorCommand
@@ -212,6 +215,18 @@ public final class Node implements AutoCloseable {
         LOG.warn("A step of the shutdown failed", e);
       }
     }
+  }
+
+  /** Has its own thread, because /proc/stat is slow to read on a large host. */
+  private static void startCpuMeter(Router router, Scheduler mainLoop) {
+    CpuMeter meter = new CpuMeter();
+    startThread("cpu-meter")
+        .repeat(
+            NodeHeadroom.SAMPLE_MILLIS,
+            () -> {
+              double busyShare = meter.measureBusyShare();
+              mainLoop.execute(() -> router.recordCpuLoad(meter.getCpus(), busyShare));
+            });
   }
 
   /** The disk is read while the main thread loads the classes of the other parts. */

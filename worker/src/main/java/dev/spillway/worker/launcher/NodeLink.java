@@ -148,7 +148,8 @@ final class NodeLink {
                     workerIds,
                     workers.getZone(),
                     workers.getStartTimeouts(),
-                    workers.hasPlatform())
+                    workers.hasPlatform(),
+                    workers.getCpus())
                 .encode());
         workerIds.clear();
         Long workerId = endedWorkerIds.poll(REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);

@@ -1,7 +1,9 @@
 package dev.spillway.worker.launcher;
 
 import dev.spillway.transport.Address;
+import dev.spillway.worker.process.CpuMeter;
 import dev.spillway.worker.process.WorkerCommand;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.StartTimeouts;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class WorkerProcesses {
   private final PlatformWorkers platformWorkers;
   private final FaultInjector faults;
   private final int coreCount;
+  private final CpuSet cpus;
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
           SPAWN_THREAD_COUNT, Thread.ofPlatform().daemon().name("spawn-", 0).factory());
@@ -68,6 +71,8 @@ final class WorkerProcesses {
         platform != null
             ? config.maxWorkers()
             : Math.min(config.maxWorkers(), Runtime.getRuntime().availableProcessors());
+    cpus =
+        platform == null && config.workerCpus() == null ? new CpuMeter().getCpus() : CpuSet.UNKNOWN;
     children = new ChildWorkers(config, command);
     platformWorkers = new PlatformWorkers(config.startTimeoutMillis(), System::nanoTime);
     faults = new FaultInjector(config.faults());
@@ -95,6 +100,10 @@ final class WorkerProcesses {
     // A launcher may dial a node by another name than the one in the membership.
     boolean isFenced = knownNodes.contains(node) && !liveNodes.contains(node);
     platformWorkers.recordOwnedWorkers(node, !isFenced, workerIds);
+  }
+
+  CpuSet getCpus() {
+    return cpus;
   }
 
   int getCoreCount() {

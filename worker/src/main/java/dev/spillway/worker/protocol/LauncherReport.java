@@ -15,6 +15,7 @@ import java.util.List;
  * @param endedWorkerIds the router's workers that were refused or have exited since the last report
  * @param zone the host's {@code node.zone}, or an empty string
  * @param needsOwnedWorkers whether the router must send {@link LauncherRequest.OwnedWorkers}
+ * @param cpus those that the workers share with the launcher
  */
 public record LauncherReport(
     long launcherId,
@@ -23,7 +24,8 @@ public record LauncherReport(
     List<Long> endedWorkerIds,
     String zone,
     StartTimeouts startTimeouts,
-    boolean needsOwnedWorkers) {
+    boolean needsOwnedWorkers,
+    CpuSet cpus) {
 
   public static LauncherReport decode(ByteBuffer message) {
     WireReader reader = new WireReader(message);
@@ -35,7 +37,8 @@ public record LauncherReport(
         reader.readList(WireReader::readLong),
         reader.readString(),
         new StartTimeouts(reader.readVarInt(), reader.readVarInt()),
-        reader.readBoolean());
+        reader.readBoolean(),
+        CpuSet.readFrom(reader));
   }
 
   public ByteBuffer encode() {
@@ -45,12 +48,13 @@ public record LauncherReport(
             .writeLong(launcherId)
             .writeVarInt(coreCount)
             .writeVarInt(freeSlotCount);
-    return writer
+    writer
         .writeList(endedWorkerIds, (workerId, out) -> out.writeLong(workerId))
         .writeString(zone)
         .writeVarInt(startTimeouts.lateMillis())
         .writeVarInt(startTimeouts.cancelMillis())
-        .writeBoolean(needsOwnedWorkers)
-        .toBuffer();
+        .writeBoolean(needsOwnedWorkers);
+    cpus.writeTo(writer);
+    return writer.toBuffer();
   }
 }

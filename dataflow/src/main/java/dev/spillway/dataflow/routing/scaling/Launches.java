@@ -7,6 +7,7 @@ import dev.spillway.dataflow.routing.executor.RouterMetrics;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.membership.Membership;
+import dev.spillway.worker.protocol.CpuSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,6 +72,11 @@ public final class Launches {
       count += source.launcher.getCoreCount();
     }
     return count;
+  }
+
+  /** Returns whether some launcher's workers run on none of {@code cpus}. */
+  public boolean hasLauncherOutside(CpuSet cpus) {
+    return sources.stream().anyMatch(source -> !source.launcher.getCpus().overlaps(cpus));
   }
 
   public int getPendingCount() {

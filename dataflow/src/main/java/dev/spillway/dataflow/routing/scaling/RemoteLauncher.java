@@ -6,6 +6,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.StartTimeouts;
@@ -35,6 +36,7 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
   private StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
   private boolean needsOwnedWorkers;
   private List<Long> sentWorkerIds = List.of();
+  private CpuSet cpus = CpuSet.UNKNOWN;
   private long id;
   private int coreCount;
   private int freeSlotCount;
@@ -90,6 +92,11 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
   }
 
   @Override
+  public CpuSet getCpus() {
+    return cpus;
+  }
+
+  @Override
   public long getId() {
     return id;
   }
@@ -124,6 +131,7 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
       zone = report.zone();
       startTimeouts = report.startTimeouts();
       needsOwnedWorkers = report.needsOwnedWorkers();
+      cpus = report.cpus();
       id = report.launcherId();
       coreCount = report.coreCount();
       freeSlotCount = report.freeSlotCount();

@@ -56,6 +56,7 @@ public final class Scaler {
    * @param nanosPerRecord the cost of a record in the cluster's mix of tables
    * @param backlogNanos the CPU time of this node's committed input that has no partial yet
    * @param localCores the capacity of the resident executors, or 0 if they cannot run the input
+   * @param headroomCores the cores that they can use without saturating this node
    * @param readyWorkerCount its own workers that take tasks now
    * @param borrowableWorkerCount the other routers' workers that it can ask
    * @param canBorrow whether such workers may run all of its plans
@@ -67,6 +68,7 @@ public final class Scaler {
       double nanosPerRecord,
       long backlogNanos,
       double localCores,
+      double headroomCores,
       int readyWorkerCount,
       int borrowableWorkerCount,
       boolean canBorrow,
@@ -116,8 +118,8 @@ public final class Scaler {
     }
 
     boolean isStartingUp = nowNanos - idleUntilNanos < START_UP_NANOS && !load.isReshaped();
-    double limitCores =
-        load.localCores() * (isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1);
+    double limitFactor = isStartingUp ? 2 : load.isReshaped() ? COLLAPSE_SHARE : 1;
+    double limitCores = load.localCores() * limitFactor;
     ArrivalRate.Rise rise = isStartingUp ? null : detectRise(load);
     double meanPeakCores = predictCores(rise, 1.0 / load.nodeCount(), load);
 
@@ -139,7 +141,8 @@ public final class Scaler {
 
     double drainCores = computeDrainCores(load, Math.max(load.localCores(), limitCores));
     double cores = Math.max(ownCores, predictCores(rise, getOwnShare(rise), load));
-    return cores > limitCores || drainCores > 0 || load.localCores() == 0
+    boolean isSaturated = !isStartingUp && ownCores > load.headroomCores() * limitFactor;
+    return cores > limitCores || isSaturated || drainCores > 0 || load.localCores() == 0
         ? new Target(0, Math.max(getWorkerCount(cores), (int) (cores + drainCores)))
         : new Target(0, 0);
   }

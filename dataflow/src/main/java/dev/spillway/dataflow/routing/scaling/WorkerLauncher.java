@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing.scaling;
 
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.StartTimeouts;
 import java.util.List;
 
@@ -22,6 +23,11 @@ public interface WorkerLauncher {
 
   default StartTimeouts getStartTimeouts() {
     return StartTimeouts.DEFAULT;
+  }
+
+  /** Returns the CPUs on which its workers run. */
+  default CpuSet getCpus() {
+    return CpuSet.UNKNOWN;
   }
 
   /** Starts one worker per id. Each dials this node and presents its id. */

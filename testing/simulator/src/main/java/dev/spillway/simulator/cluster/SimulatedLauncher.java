@@ -9,6 +9,7 @@ import dev.spillway.simulator.environment.SimulatedProcess;
 import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.worker.protocol.CpuSet;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
 import dev.spillway.worker.protocol.StartTimeouts;
@@ -129,7 +130,8 @@ final class SimulatedLauncher implements ConnectionListener {
                 endedWorkerIds,
                 "",
                 StartTimeouts.DEFAULT,
-                false)
+                false,
+                CpuSet.UNKNOWN)
             .encode());
     endedWorkerIds.clear();
   }
