@@ -100,13 +100,13 @@ public record LostInput(SequencerState state) {
           interval.getWindow().tableId() == tableId ? findDamage(interval) : Damage.NONE;
       if (damage == Damage.INPUT && interval instanceof StepWindow step) {
         StateSegment lost = findLostSegment(step).orElseThrow();
-        state.getWindows().skipState(step, lost.startMillis(), lost.endMillis());
+        state.getWindows().committer.skipState(step, lost.startMillis(), lost.endMillis());
         hasSkipped = true;
       } else if (damage == Damage.INPUT) {
-        state.getWindows().skipInterval(interval);
+        state.getWindows().committer.skipInterval(interval);
         hasSkipped = true;
       } else if (damage == Damage.RESULTS) {
-        state.getWindows().restartInterval(interval);
+        state.getWindows().committer.restartInterval(interval);
       }
     }
     for (EventSteps steps : state.getWindows().getEventSteps()) {

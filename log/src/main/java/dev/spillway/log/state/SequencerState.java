@@ -1,6 +1,8 @@
 package dev.spillway.log.state;
 
 import dev.spillway.codec.Format;
+import dev.spillway.log.state.time.ExpiryClock;
+
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -53,14 +55,10 @@ import java.util.stream.Stream;
  * The replicated state machine: order, time, deduplication, windows, membership and catalog. Every
  * node applies the same entries to its own copy, so applying must be deterministic. Not
  * thread-safe.
+ *
+ * <p>{@link #apply} takes an entry in four steps. It advances the time and closes the slices that have ended, so no command can add to them. It applies each proposal of a live incarnation. It publishes the windows that are then complete. Last, it deletes what has expired.
  */
 public final class SequencerState {
-
-  /** A longer gap between entries is an outage, or a step of the clocks. */
-  private static final long OUTAGE_MILLIS = 10_000;
-
-  /** After an outage nothing expires for this long, so that clients can retry and catch up. */
-  private static final long EXPIRY_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
   /** A dropped view or a lowered retention can free more chunks than one entry has time for. */
   private static final int MAX_RELEASED_CHUNKS_PER_ENTRY = 1_024;
@@ -71,6 +69,8 @@ public final class SequencerState {
   private final FeatureLevels featureLevels = new FeatureLevels();
   private final WindowTable windows =
       new WindowTable(chunks, results, featureLevels, this::getKeyGroups);
+  private final InputSequencer input = new InputSequencer(this);
+  private final ExpiryClock expiry = new ExpiryClock();
   private final JarTable jars = new JarTable(chunks);
   private final Deduplication deduplication = new Deduplication();
   private final PoisonedRecords poisonedRecords = new PoisonedRecords();
@@ -85,18 +85,9 @@ public final class SequencerState {
   private long clusterId;
   private long entryCount;
   private long timeMillis;
-  private long eventCount;
 
   /** The version of the latest entry. Each entry is applied by the rules of its own version. */
   private int entryVersion = SequencerEntry.VERSION;
-
-  /** The time against which ages are measured. It stands still for a while after an outage. */
-  private long expiryMillis;
-
-  private long expiryResumeMillis;
-
-  /** Whether the retention was lowered since the last outage, which ends the delay for results. */
-  private boolean isRetentionLowered;
 
   private boolean isImportingDeadLetters;
 
@@ -119,12 +110,12 @@ public final class SequencerState {
   }
 
   public long getExpiryMillis() {
-    return expiryMillis;
+    return expiry.getMillis();
   }
 
   /** Returns the number of events acknowledged in the cluster's life. */
   public long getEventCount() {
-    return eventCount;
+    return input.getEventCount();
   }
 
   public ClusterSettings getSettings() {
@@ -277,7 +268,7 @@ public final class SequencerState {
     results.openGap(
         new LostHistory.Interval(timeMillis + 1, endMillis),
         Math.max(resumeMillis, endMillis),
-        eventCount,
+        input.getEventCount(),
         viewId -> windows.findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow());
     windows.applyLostHistory();
     resumeMillis = 0;
@@ -299,7 +290,7 @@ public final class SequencerState {
     long previousMillis = timeMillis;
     Membership previousMembership = getMembership();
     advanceTime(entryMillis);
-    windows.closeSlices(timeMillis);
+    windows.slices.closeSlices(timeMillis);
 
     int membershipEpoch = getMembership().getEpoch();
     for (Proposal proposal : entry.proposals()) {
@@ -314,7 +305,7 @@ public final class SequencerState {
       }
     }
     if (getMembership().getEpoch() != membershipEpoch) {
-      windows.releaseAbandonedChunks(nodes);
+      windows.committer.releaseAbandonedChunks(nodes);
     }
     keyGroupOwners =
         entryVersion > 8
@@ -324,10 +315,10 @@ public final class SequencerState {
     if (isReplayingVersion3()) {
       nodes.normalizeVersion3();
     } else {
-      windows.discardLostDeadLetters(this::isChunkLost);
+      windows.committer.discardLostDeadLetters(this::isChunkLost);
     }
     updateWatermarks(previousMillis, previousMembership);
-    windows.publishWindows(timeMillis, isReplayingVersion3(), listener);
+    windows.publisher.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
     }
@@ -336,17 +327,17 @@ public final class SequencerState {
     waitingViews.update(nodes, timeMillis);
     jars.deleteUnused(timeMillis, this::listUsedFunctions);
     if (isReplayingVersion3()) {
-      results.expireAsVersion3(settings, expiryMillis, timeMillis);
+      results.expireAsVersion3(settings, expiry.getMillis(), timeMillis);
     } else {
       results.expire(
           settings,
           getMembership(),
-          isRetentionLowered ? timeMillis : expiryMillis,
+          expiry.getResultMillis(timeMillis),
           timeMillis,
           getMaxReleaseCount());
     }
     deduplication.expire(
-        expiryMillis, results.getTimeGaps(), id -> windows.findTable(id) != null, entryVersion);
+        expiry.getMillis(), results.getTimeGaps(), id -> windows.findTable(id) != null, entryVersion);
     Iterator<Slice> slices = windows.getSlices().iterator();
     long oldestInputMillis =
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
@@ -387,7 +378,7 @@ public final class SequencerState {
       UnfinishedDeadLetters.markInput(windows, entryVersion, importedDeadLetters, timeMillis);
     }
     if (isReplayingVersion3() && nextVersion > 4) {
-      isImportingDeadLetters = windows.reopenDeadLetters();
+      isImportingDeadLetters = windows.migration.reopenDeadLetters();
     }
     if (isUpgradeTo9 || (entryVersion <= 5 && nextVersion > 5)) {
       for (FinalDeadLetters deadLetters : FinalDeadLetters.listGroups(windows)) {
@@ -415,10 +406,10 @@ public final class SequencerState {
       case Command.Drain(int nodeId) -> nodes.drain(nodeId);
       case Command.Remove(int nodeId) -> removeNode(nodeId);
       case Command.Readmit(int nodeId) -> nodes.readmit(nodeId);
-      case Command.CommitInput command -> commitInput(command, listener);
+      case Command.CommitInput command -> input.commitInput(command, listener);
       case Command.CommitResult command ->
           command.chunk().filter(getMembership()::hasStaleReplica).isEmpty()
-              && windows.addResultChunk(command, nodes, timeMillis);
+              && windows.committer.addResultChunk(command, nodes, timeMillis);
       case Command.MarkUnavailable(List<Long> chunkIds) -> {
         chunks.markUnavailable(chunkIds, timeMillis);
         yield true;
@@ -452,7 +443,7 @@ public final class SequencerState {
         values.putWithoutLimit(command.values());
         yield true;
       }
-      case Command.RestoreWindowVersion command -> windows.restoreVersion(command, settings);
+      case Command.RestoreWindowVersion command -> windows.migration.restoreVersion(command, settings);
       case Command.ImportDeadLetters command -> {
         // A slower node may have read rows that were published after the import.
         if (isImportingDeadLetters) {
@@ -462,7 +453,7 @@ public final class SequencerState {
       }
       case Command.AppendDeadLetters command ->
           !getMembership().hasStaleReplica(command.chunk())
-              && windows.appendDeadLetters(command, timeMillis);
+              && windows.migration.appendDeadLetters(command, timeMillis);
       case Command.FinishDeadLetterImport() -> {
         isImportingDeadLetters = false;
         yield true;
@@ -497,12 +488,9 @@ public final class SequencerState {
       case Command.ArchiveResults command ->
           !getMembership().hasStaleReplica(command.chunk()) && results.archiveEntries(command);
       case Command.SetRetention command -> {
-        isRetentionLowered |=
-            entryVersion > 4
-                && command
-                    .millis()
-                    .filter(millis -> millis < settings.retentionMillis())
-                    .isPresent();
+        if (entryVersion > 4 && command.millis().filter(millis -> millis < settings.retentionMillis()).isPresent()) {
+ expiry.setRetentionLowered(true);
+ }
         settings = settings.withRetention(command);
         yield true;
       }
@@ -515,6 +503,10 @@ public final class SequencerState {
 
   private int getMaxReleaseCount() {
     return entryVersion > 8 ? MAX_RELEASED_CHUNKS_PER_ENTRY : Integer.MAX_VALUE;
+  }
+
+  int getEntryVersion() {
+    return entryVersion;
   }
 
   /** Returns whether the current entry was written before an upgrade to entry version 4. */
@@ -533,17 +525,10 @@ public final class SequencerState {
   }
 
   private void advanceTime(long entryMillis) {
-    if (timeMillis != 0 && entryMillis - timeMillis > OUTAGE_MILLIS) {
-      expiryResumeMillis = entryMillis + EXPIRY_DELAY_MILLIS;
-      isRetentionLowered = false;
-      if (entryVersion > 8) {
-        results.addTimeGap(timeMillis, entryMillis);
-      }
+    if (expiry.advance(timeMillis, entryMillis) && entryVersion > 8) {
+      results.addTimeGap(timeMillis, entryMillis);
     }
     timeMillis = Math.max(timeMillis, entryMillis);
-    if (timeMillis >= expiryResumeMillis) {
-      expiryMillis = timeMillis;
-    }
   }
 
   private boolean initialize(Command.Initialize command) {
@@ -587,13 +572,13 @@ public final class SequencerState {
 
   /** Returns why {@code next} cannot replace the catalog. */
   public Optional<String> findCatalogRefusalReason(Catalog next) {
-    return windows
+    return windows.lifecycle
         .findEventTimeRefusalReason(catalog, next)
         .or(() -> planSwitch(next).findRefusalReason());
   }
 
   private CatalogSwitch planSwitch(Catalog next) {
-    return windows.planSwitch(catalog, next, settings, timeMillis, entryVersion);
+    return windows.lifecycle.planSwitch(catalog, next, settings, timeMillis, entryVersion);
   }
 
   private boolean updateCatalog(Command.UpdateCatalog command, StateListener listener) {
@@ -610,7 +595,7 @@ public final class SequencerState {
     catalogVersion++;
     Catalog previous = catalog;
     catalog = next;
-    windows.applyCatalog(catalog, settings, timeMillis, entryVersion, listener);
+    windows.lifecycle.applyCatalog(catalog, settings, timeMillis, entryVersion, listener);
     chunks.releaseQueued(getMaxReleaseCount());
     if (entryVersion >= 5) {
       InputPlans.recordChanges(this, previous);
@@ -631,81 +616,12 @@ public final class SequencerState {
     return true;
   }
 
-  private boolean commitInput(Command.CommitInput command, StateListener listener) {
-    long chunkId = command.chunk().chunkId();
-    List<AppendResult> outcomes = new ArrayList<>(command.batches().size());
-    Map<Integer, List<InputBatch>> batchesByTable = new TreeMap<>();
-    boolean isStale = getMembership().hasStaleReplica(command.chunk());
-    int byteOffset = 0;
-    for (BatchDescriptor batch : command.batches()) {
-      boolean isOutdated = InputPlans.hasChanged(this, batch.tableId(), command.catalogVersion());
-      AppendResult outcome =
-          sequence(
-              isStale || isOutdated || isImportingDeadLetters ? batch.toRefused() : batch,
-              ProposalId.getIncarnation(chunkId));
-      outcomes.add(outcome);
-      if (outcome.status() == Status.COMMITTED) {
-        batchesByTable
-            .computeIfAbsent(batch.tableId(), _ -> new ArrayList<>())
-            .add(
-                new InputBatch(
-                    byteOffset,
-                    batch.length(),
-                    batch.partition(),
-                    outcome.baseOffset(),
-                    batch.recordCount()));
-      }
-      byteOffset += batch.length();
-    }
-    if (!batchesByTable.isEmpty()) {
-      chunks.add(command.chunk(), batchesByTable.size());
-    }
-    Incarnation origin = nodes.findLive(ProposalId.getIncarnation(chunkId)).orElseThrow();
-    batchesByTable.forEach(
-        (tableId, batches) -> {
-          InputChunk chunk = InputChunk.create(chunkId, timeMillis, batches);
-          origin.addEvents(chunk.recordCount());
-          eventCount += chunk.recordCount();
-          windows.addInput(tableId, chunk, catalog, isReplayingVersion3(), listener);
-        });
-    listener.onBatchesSequenced(chunkId, command.batches(), outcomes);
-    return true;
-  }
-
-  private AppendResult sequence(BatchDescriptor batch, int incarnation) {
-    TableInput table = windows.findTable(batch.tableId());
-    if (table == null || !table.hasPartition(batch.partition())) {
-      return AppendResult.reject(
-          Status.UNKNOWN_TABLE,
-          "table "
-              + batch.tableId()
-              + " or its partition "
-              + batch.partition()
-              + " does not exist");
-    }
-    table.skipTo(batch.partition(), results.getLostHistory().minOffset());
-    if (windows.findTableLog(batch.tableId()).isPresent()) {
-      // Offsets order the changes of a keyed table, whichever partitions they are in.
-      table.skipTo(batch.partition(), table.getMaxEndOffset());
-    }
-    AppendResult outcome =
-        deduplication.sequence(
-            batch, incarnation, table.getEndOffset(batch.partition()), timeMillis, entryVersion);
-    if (outcome.status() == Status.COMMITTED) {
-      table.advance(batch.partition(), batch.recordCount());
-    }
-    if ((outcome.status() == Status.COMMITTED || outcome.status() == Status.REFUSED)
-        && catalog.findTable(batch.tableId()).orElseThrow().watermark().isPresent()) {
-      table.getWatermark().addBatch(batch, outcome.status() == Status.COMMITTED, timeMillis);
-    }
-    return outcome;
-  }
-
   public ByteBuffer encodeSnapshot() {
     WireWriter writer = new WireWriter(1 << 12).writeByte(Format.SEQUENCER_SNAPSHOT.getVersion());
     writer.writeByte(entryVersion).writeLong(clusterId);
-    writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(eventCount);
-    writer.writeVarLong(expiryMillis).writeVarLong(expiryResumeMillis).writeVarLong(catalogVersion);
+    writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(input.getEventCount());
+    expiry.writeTimes(writer);
+    writer.writeVarLong(catalogVersion);
     settings.writeTo(writer);
     catalog.writeTo(writer);
     nodes.writeTo(writer);
@@ -721,7 +637,7 @@ public final class SequencerState {
     importedDeadLetters.writeTo(writer);
     values.writeTo(writer);
     writer.writeBoolean(isImportingDeadLetters);
-    writer.writeBoolean(isRetentionLowered).writeVarInt(revisionsBySubject.size());
+    writer.writeBoolean(expiry.isRetentionLowered()).writeVarInt(revisionsBySubject.size());
     revisionsBySubject.forEach(
         (subject, revision) -> writer.writeString(subject).writeVarLong(revision));
     writer.writeVarLong(resumeMillis);
@@ -741,9 +657,8 @@ public final class SequencerState {
     state.clusterId = reader.readLong();
     state.entryCount = reader.readVarLong();
     state.timeMillis = reader.readVarLong();
-    state.eventCount = reader.readVarLong();
-    state.expiryMillis = reader.readVarLong();
-    state.expiryResumeMillis = reader.readVarLong();
+    state.input.restoreEventCount(reader.readVarLong());
+    state.expiry.restoreTimes(reader);
     state.catalogVersion = reader.readVarLong();
     state.settings = ClusterSettings.readFrom(reader);
     state.catalog = Catalog.readFrom(reader);
@@ -768,7 +683,7 @@ public final class SequencerState {
     state.values.putWithoutLimit(FieldCodecs.readEntries(reader));
     if (reader.getVersion() > 4) {
       state.isImportingDeadLetters = reader.readBoolean();
-      state.isRetentionLowered = reader.readBoolean();
+      state.expiry.setRetentionLowered(reader.readBoolean());
       for (int count = reader.readCount(); count > 0; count--) {
         state.revisionsBySubject.put(reader.readString(), reader.readVarLong());
       }

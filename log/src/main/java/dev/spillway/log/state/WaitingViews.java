@@ -59,7 +59,7 @@ public final class WaitingViews {
       return windows.listIncompleteIntervals();
     }
     List<PendingInterval> intervals = new ArrayList<>();
-    for (OutputProgress output : windows.listOutputs()) {
+    for (OutputProgress output : windows.outputs.listOutputs()) {
       boolean isWaiting = contains(output.getId());
       intervals.addAll(output.listIncompleteIntervals(isWaiting ? ACTIVE_MILLIS : Long.MAX_VALUE));
     }
@@ -74,11 +74,11 @@ public final class WaitingViews {
     }
     viewIds.addAll(stalledIds);
     viewIds.removeIf(viewId -> !isLate(viewId, nowMillis));
-    viewIds.stream().filter(stalledIds::contains).forEach(windows::rebindFunctions);
+    viewIds.stream().filter(stalledIds::contains).forEach(windows.lifecycle::rebindFunctions);
   }
 
   private boolean isLate(int viewId, long nowMillis) {
-    return windows.findOutput(new OutputId.Rows(viewId)).stream()
+    return windows.outputs.findOutput(new OutputId.Rows(viewId)).stream()
         .flatMap(output -> output.listIncompleteIntervals(0).stream())
         .anyMatch(interval -> nowMillis - interval.getCloseMillis() > MAX_INPUT_AGE_MILLIS);
   }

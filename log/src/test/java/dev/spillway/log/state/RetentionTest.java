@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
@@ -238,7 +239,7 @@ class RetentionTest {
     int tableId = SequencerFixture.TABLE_ID;
     var input =
         InputChunk.create(++lastChunkId, startMillis, List.of(new InputBatch(0, 100, 0, 0, 1)));
-    state.getWindows().addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
+    state.getWindows().slices.addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
     for (PendingInterval window : List.copyOf(state.getWindows().listIncompleteIntervals())) {
       for (int group = 0; group < window.getResultGroupCount(); group++) {
         var header =
@@ -253,7 +254,7 @@ class RetentionTest {
                 0,
                 0);
         var result = new Command.CommitResult(header, Optional.of(createChunk(10)));
-        state.getWindows().addResultChunk(result, state.getNodes(), startMillis + 1000);
+        state.getWindows().committer.addResultChunk(result, state.getNodes(), startMillis + 1000);
       }
     }
     List<Integer> streamIds = new ArrayList<>();
@@ -301,7 +302,7 @@ class RetentionTest {
                 new OutputProgress(
                     OutputId.decode(outputId),
                     "output",
-                    new OutputProgress.Version(1, 1000, 1, Optional.empty(), List.of(), List.of()),
+                    new OutputVersion(1, 1000, 1, Optional.empty(), List.of(), List.of()),
                     0));
     ChunkDescriptor chunk = createChunk(byteCount);
     chunks.add(chunk, 1);

@@ -44,7 +44,7 @@ enum PlantedBug {
 
   /** Windows are published 50 ms before their end. */
   WINDOW_CLOSED_EARLY(
-      "log.state.WindowTable",
+      "log.state.WindowPublisher",
       "publishWindows",
       prependToCall("getWindowStart", code -> code.loadConstant(50L).ladd()),
       "ExactResults|OrderedWindows"),
@@ -79,14 +79,14 @@ enum PlantedBug {
 
   /** A pane's result is released together with its input. */
   PANE_DELETED_EARLY(
-      "log.state.WindowTable",
+      "log.state.IntervalCommitter",
       "addResultChunk",
       redirectCall("releaseSlices", "discard"),
       "RetainedInput: pane"),
 
   /** A long view retains the input of its committed panes. */
   INPUT_RETAINED_AFTER_PANE(
-      "log.state.WindowTable",
+      "log.state.IntervalCommitter",
       "addResultChunk",
       replaceCall("releaseSlices", CodeBuilder::pop2),
       "IsolatedViews"),

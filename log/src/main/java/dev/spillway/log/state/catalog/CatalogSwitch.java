@@ -1,5 +1,6 @@
 package dev.spillway.log.state.catalog;
 
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
@@ -113,7 +114,7 @@ public final class CatalogSwitch {
         view.listScans().stream().mapToInt(ViewDefinition::tableId),
         innerViews.listFamily(output).stream()
             .flatMap(member -> member.getVersions().stream())
-            .mapToInt(OutputProgress.Version::tableId));
+            .mapToInt(OutputVersion::tableId));
   }
 
   /** Returns why the change is refused. */
@@ -215,7 +216,7 @@ public final class CatalogSwitch {
 
   private static boolean hasInnerViews(OutputProgress output, ViewDefinition view) {
     return view.isDerived()
-        || output.getVersions().stream().anyMatch(OutputProgress.Version::isDerived);
+        || output.getVersions().stream().anyMatch(OutputVersion::isDerived);
   }
 
   private boolean canStartEarly(ViewDefinition view) {
@@ -267,7 +268,7 @@ public final class CatalogSwitch {
         output.switchVersion(
             change.earliestMillis,
             switchMillis,
-            OutputProgress.Version.forView(change.view, settings));
+            OutputVersion.forView(change.view, settings));
       }
     }
     return switchMillis;
@@ -279,7 +280,7 @@ public final class CatalogSwitch {
       output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
       return 0;
     }
-    OutputProgress.Version previous = output.getVersionBefore(switchMillis);
+    OutputVersion previous = output.getVersionBefore(switchMillis);
     if (hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)) {
       return previous.stateStartMillis();
     }

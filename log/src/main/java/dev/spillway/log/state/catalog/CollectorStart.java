@@ -1,5 +1,6 @@
 package dev.spillway.log.state.catalog;
 
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -40,7 +41,7 @@ public record CollectorStart(
   private static final long MARGIN_MILLIS = 300;
 
   /** Returns the output of a new view. */
-  public OutputProgress createOutput(ViewDefinition view, OutputProgress.Version version) {
+  public OutputProgress createOutput(ViewDefinition view, OutputVersion version) {
     long startMillis = alignFirstStart(view.window(), estimateStart());
     return new OutputProgress(
         view.getOutputId(), view.name(), version.withStateStart(startMillis), startMillis);
@@ -67,7 +68,7 @@ public record CollectorStart(
     if (!keepsAggregate && steps.findCheckMillis().isPresent()) {
       settle(steps, false);
     }
-    OutputProgress.Version latest = output.getLatestVersion().getValue();
+    OutputVersion latest = output.getLatestVersion().getValue();
     if (!keepsAggregate || !latest.view().orElseThrow().equals(view)) {
       // The previous aggregate keeps a step, so that it can continue if this start moves.
       long minMillis =
@@ -128,7 +129,7 @@ public record CollectorStart(
     long startMillis = output.getLatestVersion().getKey();
     if (!isConfirmed) {
       long safeMillis = Math.max(startMillis, getSafeStart());
-      OutputProgress.Version previous = output.getVersion(startMillis - 1);
+      OutputVersion previous = output.getVersion(startMillis - 1);
       startMillis =
           output.getVersions().size() == 1
               ? alignFirstStart(previous.view().orElseThrow().window(), safeMillis)
@@ -152,7 +153,7 @@ public record CollectorStart(
       freeMillis =
           Math.max(freeMillis, output.getPendingWindows().lastEntry().getValue().endMillis());
     }
-    Map.Entry<Long, OutputProgress.Version> latest = output.getLatestVersion();
+    Map.Entry<Long, OutputVersion> latest = output.getLatestVersion();
     return freeMillis <= latest.getKey()
         ? latest.getKey()
         : latest.getValue().alignEnd(freeMillis - 1);

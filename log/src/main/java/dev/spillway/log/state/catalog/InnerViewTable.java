@@ -1,5 +1,6 @@
 package dev.spillway.log.state.catalog;
 
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
@@ -103,7 +104,7 @@ public final class InnerViewTable {
     long startMillis =
         earliestMillis == 0 ? 0 : findCommonStart(root, settings, earliestMillis, openMillis);
     for (ViewDefinition member : root.listMembers()) {
-      OutputProgress.Version version = OutputProgress.Version.forView(member, settings);
+      OutputVersion version = OutputVersion.forView(member, settings);
       // Without earlier input, each has its usual bounds. Events decide where event time begins.
       boolean hasOwnStart = startMillis == 0 && !root.isByEventTime();
       addOutput(
@@ -121,7 +122,7 @@ public final class InnerViewTable {
         root.listMembers().stream().filter(member -> !member.window().isInherited()).toList();
     long startMillis = earliestMillis;
     for (ViewDefinition member : root.isByEventTime() ? List.<ViewDefinition>of() : members) {
-      OutputProgress.Version version = OutputProgress.Version.forView(member, settings);
+      OutputVersion version = OutputVersion.forView(member, settings);
       startMillis = Math.max(startMillis, version.getFirstWindowStart(earliestMillis, openMillis));
     }
     for (long previousMillis = 0; previousMillis != startMillis; ) {
@@ -133,7 +134,7 @@ public final class InnerViewTable {
     return startMillis;
   }
 
-  private void addOutput(OutputProgress.Version version, long startMillis, LostHistory lost) {
+  private void addOutput(OutputVersion version, long startMillis, LostHistory lost) {
     ViewDefinition view = version.view().orElseThrow();
     OutputProgress output =
         new OutputProgress(view.getOutputId(), view.name(), version, startMillis);
@@ -177,7 +178,7 @@ public final class InnerViewTable {
       OutputProgress output = views.get(member.id());
       if (output == null) {
         addOutput(
-            OutputProgress.Version.forView(member, settings).withStateStart(switchMillis),
+            OutputVersion.forView(member, settings).withStateStart(switchMillis),
             switchMillis,
             rootOutput.getLostHistory());
         continue;
@@ -270,7 +271,7 @@ public final class InnerViewTable {
   public void switchByEventTime(ViewDefinition root, ClusterSettings settings, int entryVersion) {
     OutputProgress output = getOutput(root.id());
     if (root.isDerived() && !getLatestView(output).equals(root)) {
-      Map.Entry<Long, OutputProgress.Version> latest = output.getLatestVersion();
+      Map.Entry<Long, OutputVersion> latest = output.getLatestVersion();
       long freeMillis = getFreeMillis(output);
       long switchMillis =
           freeMillis <= latest.getKey()

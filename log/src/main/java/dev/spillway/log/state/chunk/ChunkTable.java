@@ -1,5 +1,7 @@
 package dev.spillway.log.state.chunk;
 
+import dev.spillway.log.state.command.Command;
+
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.collection.CursorMap;
@@ -223,6 +225,11 @@ public final class ChunkTable {
 
   public long getReleaseCount() {
     return releaseCount;
+  }
+
+  /** Releases the chunk of each of {@code results} that has one. */
+  public void releaseResults(List<Command.CommitResult> results) {
+    results.forEach(result -> result.chunk().ifPresent(chunk -> release(chunk.chunkId())));
   }
 
   public void release(long chunkId) {

@@ -1,5 +1,6 @@
 package dev.spillway.log.state.result;
 
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
@@ -201,7 +202,7 @@ public final class ResultIndex {
    */
   private static List<PublishedWindows.Part> assignOffsets(
       ResultStream stream,
-      OutputProgress.Version version,
+      OutputVersion version,
       Collection<List<Command.CommitResult>> results) {
     int partitionCount = stream.getPartitionCount();
     ToIntFunction<ResultHeader> getIndex =

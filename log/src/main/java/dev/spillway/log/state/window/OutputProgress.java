@@ -30,7 +30,13 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The window progress of one view, of a keyed table's changes, or of a table's dead letters. */
+/**
+ * The window progress of one view, of a keyed table's changes, or of a table's dead letters.
+ *
+ * <p>The invariant is that each window before {@link #getNextWindowStart} is published, and none after it. A later window has a {@link PendingWindow} only if it has input or running state. Its bounds follow from the {@link OutputVersion} at its start, so they are known without one.
+ *
+ * <p>For example, a view of 1 s is replaced by one of 5 s at 12:00:02. It then has two versions, of which the second starts at 12:00:05. The first is removed once 12:00:04 is published.
+ */
 public final class OutputProgress {
   static final int MAX_STEPS_AHEAD = 16;
 
@@ -41,7 +47,7 @@ public final class OutputProgress {
    * The versions of the unpublished windows, by start time. Each start is a window boundary of its
    * own version and of the previous one.
    */
-  private final NavigableMap<Long, Version> versions = new TreeMap<>();
+  private final NavigableMap<Long, OutputVersion> versions = new TreeMap<>();
 
   private final NavigableMap<Long, PendingWindow> pendingWindows = new TreeMap<>();
   private long nextWindowStart;
@@ -71,215 +77,22 @@ public final class OutputProgress {
   /** Null unless it is an inner view. */
   private @Nullable InnerRole innerRole;
 
-  /**
-   * One definition of an output. Dead letters have a single one, without a {@code view}.
-   *
-   * @param tableId see {@link ViewDefinition#getSourceId}
-   * @param partitionCount the partitions over which it would spread its rows in a new stream
-   * @param partitionKeys the indexes of the group keys whose hash selects a row's partition, as in
-   *     the view's earlier versions. It is empty if a row's result group selects it
-   * @param partitionKeyTypes the earlier types of those keys, or none if the present ones give the
-   *     same hash
-   * @param windowMillis the length of a window, or of a step
-   * @param stateStartMillis when its running state began, which can be in an earlier version. It is
-   *     0 if its table had no input before, or if it has no such state
-   */
-  public record Version(
-      int tableId,
-      long windowMillis,
-      int partitionCount,
-      Optional<ViewDefinition> view,
-      List<Integer> partitionKeys,
-      List<DataType> partitionKeyTypes,
-      long stateStartMillis) {
-    public Version(
-        int tableId,
-        long windowMillis,
-        int partitionCount,
-        Optional<ViewDefinition> view,
-        List<Integer> partitionKeys,
-        List<DataType> partitionKeyTypes) {
-      this(tableId, windowMillis, partitionCount, view, partitionKeys, partitionKeyTypes, 0);
-    }
-
-    public static Version forView(ViewDefinition view, ClusterSettings settings) {
-      return new Version(
-          view.getSourceId(),
-          view.windowMillis(),
-          settings.getResultGroupCount(view),
-          Optional.of(view),
-          List.of(),
-          List.of());
-    }
-
-    public static Version forDeadLetters(TableDefinition table, ClusterSettings settings) {
-      return new Version(
-          table.id(),
-          DeadLetterWindow.LENGTH_MILLIS,
-          settings.keyGroupCount(),
-          Optional.empty(),
-          List.of(),
-          List.of());
-    }
-
-    /** Returns the version of {@code next}, in which an unchanged key keeps its partition. */
-    public Version createSuccessor(
-        ViewDefinition next, ClusterSettings settings, int entryVersion) {
-      ViewDefinition current = view.orElseThrow();
-      int nextPartitionCount = settings.getResultGroupCount(next);
-      if (entryVersion > 7 && usesOnlyFirstPartition()) {
-        boolean isPinned = nextPartitionCount > 1 && PartitionKeys.hasSameKeys(current, next);
-        return new Version(
-            next.getSourceId(),
-            next.windowMillis(),
-            nextPartitionCount,
-            Optional.of(next),
-            isPinned ? PartitionKeys.FIRST_PARTITION : List.of(),
-            List.of());
-      }
-      List<Integer> currentKeys =
-          partitionKeys.isEmpty() && partitionCount > 1
-              ? PartitionKeys.listDefaultKeys(current)
-              : partitionKeys;
-      List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
-      List<DataType> currentTypes =
-          partitionKeyTypes.isEmpty()
-              ? PartitionKeys.listTypes(currentKeys, current)
-              : partitionKeyTypes;
-      List<DataType> types =
-          entryVersion > 6 ? PartitionKeys.listRetainedTypes(currentTypes, keys, next) : List.of();
-      boolean isDefault =
-          nextPartitionCount > 1
-              && types.isEmpty()
-              && keys.equals(PartitionKeys.listDefaultKeys(next));
-      return new Version(
-          next.getSourceId(),
-          next.windowMillis(),
-          nextPartitionCount,
-          Optional.of(next),
-          isDefault ? List.of() : keys,
-          types);
-    }
-
-    boolean isByEventTime() {
-      return view.isPresent() && view.get().window().isByEventTime();
-    }
-
-    public boolean isDerived() {
-      return view.isPresent() && view.get().isDerived();
-    }
-
-    boolean hasRunningState() {
-      return view.isPresent() && view.get().window().hasRunningState();
-    }
-
-    public Version withStateStart(long startMillis) {
-      return new Version(
-          tableId,
-          windowMillis,
-          partitionCount,
-          view,
-          partitionKeys,
-          partitionKeyTypes,
-          startMillis);
-    }
-
-    /** Returns the start of the window or step of {@code timeMillis}, if no time is lost. */
-    public long alignStart(long timeMillis) {
-      return view.isPresent()
-          ? view.get().window().getStepStart(timeMillis)
-          : timeMillis - Math.floorMod(timeMillis, windowMillis);
-    }
-
-    /** The counterpart of {@link #alignStart}. */
-    public long alignEnd(long timeMillis) {
-      return alignStart(timeMillis) + windowMillis;
-    }
-
-    /**
-     * Panes are cut at each whole second of arrival time, and at the end of each window or step.
-     */
-    long alignPaneStart(long timeMillis) {
-      return isByEventTime()
-          ? alignStart(timeMillis)
-          : Math.max(alignStart(timeMillis), floorToSecond(timeMillis));
-    }
-
-    /** The counterpart of {@link #alignPaneStart}. */
-    long alignPaneEnd(long timeMillis) {
-      return isByEventTime()
-          ? alignEnd(timeMillis)
-          : Math.min(alignEnd(timeMillis), floorToSecond(timeMillis) + StageGraph.PANE_MILLIS);
-    }
-
-    private static long floorToSecond(long timeMillis) {
-      return timeMillis - Math.floorMod(timeMillis, StageGraph.PANE_MILLIS);
-    }
-
-    Version withView(ViewDefinition other) {
-      return new Version(
-          tableId,
-          windowMillis,
-          partitionCount,
-          Optional.of(other),
-          partitionKeys,
-          partitionKeyTypes,
-          stateStartMillis);
-    }
-
-    private boolean usesOnlyFirstPartition() {
-      return partitionKeys.isEmpty()
-          ? partitionCount == 1
-          : partitionKeys.equals(PartitionKeys.FIRST_PARTITION);
-    }
-
-    /**
-     * Returns the first window that has not ended and does not start before {@code earliestMillis},
-     * which is 0 for a table without input. A long window can start with any pane of a step.
-     */
-    public long getFirstWindowStart(long earliestMillis, long nowMillis) {
-      return view.isPresent() && view.get().window().isLong() && earliestMillis != 0
-          ? Math.max(alignPaneStart(nowMillis), alignPaneEnd(earliestMillis - 1))
-          : Math.max(alignStart(nowMillis), alignEnd(earliestMillis - 1));
-    }
-
-    /** A view that equals the one in {@code catalog} shares its memory. */
-    private static Version readFrom(WireReader reader, Catalog catalog) {
-      return new Version(
-          reader.readVarInt(),
-          reader.readVarLong(),
-          reader.readVarInt(),
-          PlanEncoding.readVersioned(reader, input -> input.readOptional(ViewDefinition::readFrom))
-              .map(view -> catalog.findView(view.id()).filter(view::equals).orElse(view)),
-          reader.getVersion() > 4 ? reader.readList(WireReader::readVarInt) : List.of(),
-          reader.getVersion() > 6 ? reader.readList(DataType::readFrom) : List.of(),
-          reader.getVersion() > 8 ? reader.readVarLong() : 0);
-    }
-
-    private void writeTo(WireWriter writer) {
-      writer.writeVarInt(tableId).writeVarLong(windowMillis).writeVarInt(partitionCount);
-      writer.writeByte(PlanEncoding.VERSION).writeOptional(view, ViewDefinition::writeTo);
-      writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
-      writer.writeList(partitionKeyTypes, DataType::writeTo).writeVarLong(stateStartMillis);
-    }
-  }
-
-  public OutputProgress(OutputId id, String name, Version version, long firstWindowStart) {
+  public OutputProgress(OutputId id, String name, OutputVersion version, long firstWindowStart) {
     this.id = id;
     this.name = name;
     versions.put(firstWindowStart, version);
     nextWindowStart = firstWindowStart;
-    tableLog = version.view.filter(RowView::isRowView).isPresent() ? new TableLog(this) : null;
+    tableLog = version.view().filter(RowView::isRowView).isPresent() ? new TableLog(this) : null;
     collectedLog =
-        version.view.filter(Collector::isCollector).isPresent() ? new CollectedLog(this) : null;
-    isByArrivalTime = version.view.filter(ViewDefinition::isByEventTime).isEmpty();
+        version.view().filter(Collector::isCollector).isPresent() ? new CollectedLog(this) : null;
+    isByArrivalTime = version.view().filter(ViewDefinition::isByEventTime).isEmpty();
     derivedInput = version.isDerived() ? new DerivedInput(this) : null;
     eventSteps = version.isByEventTime() ? new EventSteps(this, firstWindowStart != 0) : null;
   }
 
   /** Returns an output whose first window starts at or after {@code earliestMillis}. */
   public static OutputProgress create(
-      OutputId id, String name, Version version, long earliestMillis, long nowMillis) {
+      OutputId id, String name, OutputVersion version, long earliestMillis, long nowMillis) {
     long startMillis = version.getFirstWindowStart(earliestMillis, nowMillis);
     boolean lacksInput = version.hasRunningState() && earliestMillis != 0;
     return new OutputProgress(
@@ -361,14 +174,14 @@ public final class OutputProgress {
 
   /** Creates the log once a version needs it. */
   public void openStateLog(KeyGroups keyGroups) {
-    if (stateLog == null && versions.values().stream().anyMatch(Version::hasRunningState)) {
+    if (stateLog == null && versions.values().stream().anyMatch(OutputVersion::hasRunningState)) {
       stateLog = new StateLog(this, keyGroups);
     }
   }
 
   /** Returns the starts of the windows from {@code timeMillis}, if they have running state. */
   Optional<WindowStarts> findWindowStarts(long timeMillis) {
-    Version version = getVersion(timeMillis);
+    OutputVersion version = getVersion(timeMillis);
     if (stateLog == null || !version.hasRunningState()) {
       return Optional.empty();
     }
@@ -378,8 +191,8 @@ public final class OutputProgress {
             stateLog.getRestartBefore(getWindowEnd(timeMillis)));
     return Optional.of(
         new WindowStarts(
-            version.view.orElseThrow().window().withEventTime(Optional.empty()),
-            Math.max(stateLog.getOriginMillis(version.stateStartMillis), restartMillis)));
+            version.view().orElseThrow().window().withEventTime(Optional.empty()),
+            Math.max(stateLog.getOriginMillis(version.stateStartMillis()), restartMillis)));
   }
 
   /**
@@ -409,13 +222,13 @@ public final class OutputProgress {
   }
 
   /** Returns the version at {@code timeMillis}; for an earlier time than any, the first. */
-  public Version getVersion(long timeMillis) {
+  public OutputVersion getVersion(long timeMillis) {
     return Objects.requireNonNullElse(versions.floorEntry(timeMillis), versions.firstEntry())
         .getValue();
   }
 
   /** Returns the version whose running state one that starts at {@code switchMillis} could keep. */
-  public Version getVersionBefore(long switchMillis) {
+  public OutputVersion getVersionBefore(long switchMillis) {
     // The log of the first unpublished step has only what that step's present version needs.
     return getVersion(switchMillis > nextWindowStart ? switchMillis - 1 : switchMillis);
   }
@@ -424,18 +237,18 @@ public final class OutputProgress {
     return versions.keySet().stream();
   }
 
-  public Collection<Version> getVersions() {
+  public Collection<OutputVersion> getVersions() {
     return versions.values();
   }
 
   /** Returns the version that is in the catalog, and its start time. */
-  public Map.Entry<Long, Version> getLatestVersion() {
+  public Map.Entry<Long, OutputVersion> getLatestVersion() {
     return versions.lastEntry();
   }
 
   /** Returns whether a version reads the table, now or after a switch. */
   public boolean readsTable(int tableId) {
-    return versions.values().stream().anyMatch(version -> version.tableId == tableId);
+    return versions.values().stream().anyMatch(version -> version.tableId() == tableId);
   }
 
   /** Returns whether a version joins a keyed table whose id is selected. */
@@ -443,10 +256,10 @@ public final class OutputProgress {
     if (joinedIdsByView.size() > versions.size()) {
       joinedIdsByView.clear();
     }
-    for (Version version : versions.values()) {
-      if (version.view.isPresent()) {
+    for (OutputVersion version : versions.values()) {
+      if (version.view().isPresent()) {
         for (int tableId :
-            joinedIdsByView.computeIfAbsent(version.view.get(), OutputProgress::listJoinedIds)) {
+            joinedIdsByView.computeIfAbsent(version.view().get(), OutputProgress::listJoinedIds)) {
           if (isSelected.test(tableId)) {
             return true;
           }
@@ -466,7 +279,7 @@ public final class OutputProgress {
   /** Returns the columns that its versions join before the aggregate. */
   public Stream<Projection> streamProjections() {
     return versions.values().stream()
-        .flatMap(version -> version.view.stream())
+        .flatMap(version -> version.view().stream())
         .flatMap(view -> Projection.collect(view).stream());
   }
 
@@ -489,14 +302,14 @@ public final class OutputProgress {
     return eventSteps == null
         && nextWindowStart <= timeMillis
         && timeMillis < getEndMillis()
-        && getVersion(timeMillis).tableId == tableId;
+        && getVersion(timeMillis).tableId() == tableId;
   }
 
   /**
    * Schedules {@code version} from {@code startMillis}, and cancels the versions that would have
    * started after {@code earliestMillis}.
    */
-  public void switchVersion(long earliestMillis, long startMillis, Version version) {
+  public void switchVersion(long earliestMillis, long startMillis, OutputVersion version) {
     versions.tailMap(earliestMillis, false).clear();
     versions.put(startMillis, version);
     if (derivedInput == null && version.isDerived()) {
@@ -505,25 +318,25 @@ public final class OutputProgress {
   }
 
   /** Gives the one window at {@code startMillis} another version of the same length. */
-  public void insertVersion(long startMillis, Version version) {
-    versions.putIfAbsent(startMillis + version.windowMillis, getVersion(startMillis));
+  public void insertVersion(long startMillis, OutputVersion version) {
+    versions.putIfAbsent(startMillis + version.windowMillis(), getVersion(startMillis));
     versions.put(startMillis, version);
   }
 
   /** Applies {@code rebinder} to each version of a view, and returns whether one has changed. */
   public boolean rebindVersions(FunctionRebinder rebinder) {
-    List<Version> previous = List.copyOf(versions.values());
+    List<OutputVersion> previous = List.copyOf(versions.values());
     mapViews(rebinder::rebindView);
     return !previous.equals(List.copyOf(versions.values()));
   }
 
   void mapViews(UnaryOperator<ViewDefinition> mapper) {
-    versions.replaceAll((_, version) -> version.withView(mapper.apply(version.view.orElseThrow())));
+    versions.replaceAll((_, version) -> version.withView(mapper.apply(version.view().orElseThrow())));
   }
 
   /** Lets the latest version, and its state, begin at the later time {@code startMillis}. */
   public void postponeLatestVersion(long startMillis) {
-    Version latest = Objects.requireNonNull(versions.pollLastEntry()).getValue();
+    OutputVersion latest = Objects.requireNonNull(versions.pollLastEntry()).getValue();
     nextWindowStart = versions.isEmpty() ? startMillis : nextWindowStart;
     versions.put(startMillis, latest.withStateStart(startMillis));
   }
@@ -563,7 +376,7 @@ public final class OutputProgress {
    */
   public long countEqualWindows(long endMillis) {
     long windowMillis = getWindowMillis();
-    if (windowMillis != getVersion(nextWindowStart).windowMillis) {
+    if (windowMillis != getVersion(nextWindowStart).windowMillis()) {
       return 1;
     }
     long limitMillis =
@@ -605,12 +418,12 @@ public final class OutputProgress {
   }
 
   public long getWindowStart(long timeMillis) {
-    Version version = getVersion(timeMillis);
+    OutputVersion version = getVersion(timeMillis);
     long startMillis =
         Math.max(version.alignStart(timeMillis), lostHistory.findPreviousEnd(timeMillis));
     // Running state can begin inside a step.
-    return version.stateStartMillis <= timeMillis
-        ? Math.max(startMillis, version.stateStartMillis)
+    return version.stateStartMillis() <= timeMillis
+        ? Math.max(startMillis, version.stateStartMillis())
         : startMillis;
   }
 
@@ -691,8 +504,8 @@ public final class OutputProgress {
     String name = reader.readString();
     OutputProgress output;
     if (reader.getVersion() == 3) {
-      Version version =
-          new Version(
+      OutputVersion version =
+          new OutputVersion(
               reader.readVarInt(),
               reader.readVarLong(),
               reader.readVarInt(),
@@ -703,9 +516,9 @@ public final class OutputProgress {
     } else {
       int versionCount = reader.readCount();
       output =
-          new OutputProgress(id, name, Version.readFrom(reader, catalog), reader.readVarLong());
+          new OutputProgress(id, name, OutputVersion.readFrom(reader, catalog), reader.readVarLong());
       for (int index = 1; index < versionCount; index++) {
-        Version version = Version.readFrom(reader, catalog);
+        OutputVersion version = OutputVersion.readFrom(reader, catalog);
         output.versions.put(reader.readVarLong(), version);
       }
     }

@@ -212,6 +212,11 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
     return isComplete;
   }
 
+  /** Such a pane has replaced its input. A window keeps its input until it is published. */
+  public boolean isCompletePane() {
+    return this instanceof Pane && isComplete();
+  }
+
   /** Returns whether it was given up for lost input. It is then complete, and has no results. */
   public boolean isSkipped() {
     return isSkipped;

@@ -21,7 +21,7 @@ import java.util.Optional;
  * For example, a reader of the day's totals is created at 14:30:04.5. It takes the segments up to
  * 14:30:05 about 50 ms after that time, and its first window starts at midnight.
  *
- * @param sourceStartMillis the {@link OutputProgress.Version#stateStartMillis} of the upstream
+ * @param sourceStartMillis the {@link OutputVersion#stateStartMillis} of the upstream
  *     view, which identifies its aggregate
  * @param originMillis when the copied state began; empty while the copy is pending
  */
@@ -84,7 +84,7 @@ public record StateCopy(
   }
 
   private static boolean hasState(OutputProgress source, long stateStartMillis, long endMillis) {
-    OutputProgress.Version version = source.getVersion(endMillis - 1);
+    OutputVersion version = source.getVersion(endMillis - 1);
     return version.hasRunningState() && version.stateStartMillis() == stateStartMillis;
   }
 

@@ -27,7 +27,7 @@ public final class StepWindow extends ViewWindow {
   StepWindow(
       OutputId outputId,
       String name,
-      OutputProgress.Version version,
+      OutputVersion version,
       long startMillis,
       long endMillis,
       StateLog log,

@@ -15,14 +15,14 @@ import java.util.Optional;
 public sealed class ViewWindow extends PendingWindow permits StepWindow {
   private final String name;
   private final List<Pane> panes = new ArrayList<>();
-  private OutputProgress.Version version;
+  private OutputVersion version;
   private long windowStartMillis;
   private boolean isInner;
 
   ViewWindow(
       OutputId outputId,
       String name,
-      OutputProgress.Version version,
+      OutputVersion version,
       long startMillis,
       long endMillis,
       KeyGroups keyGroups) {
@@ -115,17 +115,17 @@ public sealed class ViewWindow extends PendingWindow permits StepWindow {
   }
 
   /** See {@code Command.RestoreWindowVersion}. */
-  public void restoreVersion(OutputProgress.Version restored, long inputEndMillis) {
+  public void restoreVersion(OutputVersion restored, long inputEndMillis) {
     panes.removeIf(pane -> pane.startMillis() >= inputEndMillis);
     setVersion(restored);
   }
 
   /** Takes a version whose merges are those of the present one, so that they go on. */
-  void setVersionOfSameStages(OutputProgress.Version next) {
+  void setVersionOfSameStages(OutputVersion next) {
     version = next;
   }
 
-  public void setVersion(OutputProgress.Version next) {
+  public void setVersion(OutputVersion next) {
     version = next;
     replaceStages(StageGraph.forWindow(view()));
     panes.forEach(pane -> pane.replaceStages(StageGraph.forPane(view())));

@@ -60,7 +60,7 @@ class DerivedInputTest {
   void eventTimeThatBeginsAtZeroKeepsItsFirstWindow() {
     ViewDefinition view =
         derive(Window.tumble(2000), createScan(LEFT_ID, SECOND, Expression.Literal.TRUE));
-    var version = OutputProgress.Version.forView(view, new ClusterSettings(2, 2, 60_000, 1 << 20));
+    var version = OutputVersion.forView(view, new ClusterSettings(2, 2, 60_000, 1 << 20));
     OutputProgress output = new OutputProgress(view.getOutputId(), view.name(), version, 0);
     DerivedInput input = output.findDerivedInput().orElseThrow();
     for (long startMillis = 0; startMillis < 5000; startMillis += 1000) {

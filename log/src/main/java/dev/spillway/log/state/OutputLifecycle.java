@@ -1,0 +1,319 @@
+package dev.spillway.log.state;
+
+import dev.spillway.log.state.window.OutputVersion;
+import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
+import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.Projection;
+import dev.spillway.engine.plan.RowView;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.log.state.catalog.CatalogSwitch;
+import dev.spillway.log.state.catalog.CollectorStart;
+import dev.spillway.log.state.catalog.CollectorTable;
+import dev.spillway.log.state.catalog.InnerViewTable;
+import dev.spillway.log.state.catalog.SlicePlanCodec;
+import dev.spillway.log.state.catalog.TableInput;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.FeatureRange;
+import dev.spillway.log.state.command.IntervalId;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.input.Watermark;
+import dev.spillway.log.state.membership.FeatureLevels;
+import dev.spillway.log.state.membership.KeyGroupOwners;
+import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.NodeTable;
+import dev.spillway.log.state.result.DroppedOffsets;
+import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.window.CollectedLog;
+import dev.spillway.log.state.window.Compaction;
+import dev.spillway.log.state.window.DeadLetterWindow;
+import dev.spillway.log.state.window.DerivedInput;
+import dev.spillway.log.state.window.DiscardedWindows;
+import dev.spillway.log.state.window.EventSteps;
+import dev.spillway.log.state.window.FunctionRebinder;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.PendingWindow;
+import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.StateCopy;
+import dev.spillway.log.state.window.StateLog;
+import dev.spillway.log.state.window.StepWindow;
+import dev.spillway.log.state.window.TableLog;
+import dev.spillway.log.state.window.ViewWindow;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and stops the outputs as the catalog changes, and releases what a stopped one retains. {@link CatalogSwitch} decides when the changed definition of an existing output takes effect.
+ */
+final class OutputLifecycle {
+  private final OutputTable outputs;
+  private final SliceTable slices;
+  private final ChunkTable chunks;
+  private final ResultIndex results;
+
+  OutputLifecycle(OutputTable outputs, SliceTable slices, ChunkTable chunks, ResultIndex results) {
+    this.outputs = outputs;
+    this.slices = slices;
+    this.chunks = chunks;
+    this.results = results;
+  }
+
+  CatalogSwitch planSwitch(
+      Catalog current, Catalog next, ClusterSettings settings, long nowMillis, int entryVersion) {
+    return new CatalogSwitch(
+        outputs.collectors.createScanCatalog(current),
+        outputs.collectors.planScanCatalog(current, next),
+        outputs.tables,
+        outputs.collectors.getScanningOutputs(),
+        outputs.innerViews,
+        settings,
+        nowMillis,
+        entryVersion);
+  }
+
+  /** Returns why the views by event time cannot follow {@code next}. */
+  Optional<String> findEventTimeRefusalReason(Catalog current, Catalog next) {
+    return outputs.innerViews
+        .findRefusalReason(current, next)
+        .or(() -> outputs.collectors.findRefusalReason(current, next));
+  }
+
+  /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
+  void applyCatalog(
+      Catalog catalog,
+      ClusterSettings settings,
+      long nowMillis,
+      int entryVersion,
+      StateListener listener) {
+    catalog.tables().forEach(this::forgetEventTimes);
+    outputs.setCatalog(catalog);
+    for (TableDefinition table : catalog.tables()) {
+      if (outputs.tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
+        addOutput(
+            new OutputId.DeadLetters(table.id()),
+            table.name(),
+            OutputVersion.forDeadLetters(table, settings),
+            nowMillis);
+        if (table.isKeyed()) {
+          ViewDefinition view = RowView.create(table);
+          addOutput(
+              view.getOutputId(),
+              view.name(),
+              OutputVersion.forView(view, settings),
+              nowMillis);
+          outputs.findOutput(view.getOutputId()).orElseThrow().setLostHistory(results.getLostHistory());
+        }
+      }
+    }
+    if (entryVersion > 4) {
+      advanceColumnSwitches(catalog, nowMillis);
+    }
+    List<ViewDefinition> newViews =
+        catalog.views().stream().filter(view -> !outputs.views.containsKey(view.id())).toList();
+    for (ViewDefinition view : catalog.views()) {
+      if (!outputs.views.containsKey(view.id())) {
+        OutputVersion version = OutputVersion.forView(view, settings);
+        if (view.isDerived()) {
+          outputs.innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
+        } else if (view.window().isByEventTime()) {
+          outputs.putOutput(outputs.planStart(view.tableId(), nowMillis).createOutput(view, version));
+        } else {
+          startView(view, settings, nowMillis, entryVersion);
+        }
+        results.createStream(view.id(), version.partitionCount());
+        outputs.droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
+        results.skipLostOffsets(view.id());
+      }
+      if (view.isByEventTime()) {
+        outputs.innerViews.switchByEventTime(view, settings, entryVersion);
+        for (ViewDefinition scan : view.listScans()) {
+          outputs.planStart(scan.tableId(), nowMillis)
+              .applyView(outputs.collectors.getSteps(scan.id()), scan, settings, entryVersion)
+              .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+        }
+      }
+    }
+    outputs.tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
+    for (OutputProgress output : List.copyOf(outputs.keyedTables.values())) {
+      if (outputs.isDropped(output)) {
+        outputs.keyedTables.remove(output.getId().definitionId());
+        output.getPendingWindows().values().forEach(slices::discard);
+        output.findTableLog().orElseThrow().delete(chunks);
+      }
+    }
+    List<Integer> viewIds = catalog.views().stream().map(ViewDefinition::id).toList();
+    for (OutputProgress output : List.copyOf(outputs.views.values())) {
+      int viewId = output.getId().definitionId();
+      if (output.findInnerRole().isEmpty() && !viewIds.contains(viewId)) {
+        if (entryVersion > 4) {
+          outputs.droppedOffsets.addStream(output.getName(), results.findStream(viewId).orElseThrow());
+        }
+        dropView(output, listener);
+      }
+    }
+    outputs.indexViews();
+    newViews.forEach(view -> StateCopy.planCopies(view, catalog, outputs.views));
+  }
+
+  /** The input before a new or changed WATERMARK column can have any time that was accepted. */
+  private void forgetEventTimes(TableDefinition next) {
+    TableInput input = outputs.tables.get(next.id());
+    boolean keepsTime =
+        outputs.getCatalog().findTable(next.id())
+            .filter(next::extendsColumnsOf)
+            .flatMap(TableDefinition::watermark)
+            .map(WatermarkDefinition::time)
+            .equals(next.watermark().map(WatermarkDefinition::time));
+    if (input != null && input.hasEventTimes() && !keepsTime) {
+      input
+          .getWatermark()
+          .raiseInputBound(input.getEarliestSwitchMillis() + next.getMaxLeadMillis());
+    }
+  }
+
+  /** Adds the output of a view by arrival time. */
+  private void startView(
+      ViewDefinition view, ClusterSettings settings, long nowMillis, int entryVersion) {
+    OutputId outputId = view.getOutputId();
+    OutputVersion version = OutputVersion.forView(view, settings);
+    TableDefinition table = outputs.getCatalog().findTable(view.tableId()).orElseThrow();
+    TableInput input = Objects.requireNonNull(outputs.tables.get(table.id()));
+    if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
+      outputs.putOutput(
+          OutputProgress.create(
+              outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
+      long startMillis = outputs.findOutput(outputId).orElseThrow().getNextWindowStart();
+      input
+          .getViewColumns()
+          .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
+    } else {
+      addOutput(outputId, view.name(), version, nowMillis);
+    }
+    outputs.findOutput(outputId).orElseThrow().setLostHistory(results.getLostHistory());
+  }
+
+  /** The first window is the earliest that has not ended and that no existing slice overlaps. */
+  private void addOutput(OutputId id, String name, OutputVersion version, long nowMillis) {
+    long earliestStart =
+        Objects.requireNonNull(outputs.tables.get(version.tableId())).getEarliestSwitchMillis();
+    outputs.putOutput(OutputProgress.create(id, name, version, earliestStart, nowMillis));
+  }
+
+  /** A scheduled column change stays only while a view remains to which its time was promised. */
+  private void advanceColumnSwitches(Catalog catalog, long nowMillis) {
+    outputs.tables.forEach(
+        (tableId, table) -> {
+          if (table.getColumnSwitchMillis() > Math.max(nowMillis, table.getLastSliceEnd())
+              && outputs.views.values().stream()
+                  .noneMatch(
+                      view ->
+                          view.readsTable(tableId)
+                              && catalog
+                                  .findEnclosingView(view.getId().definitionId())
+                                  .isPresent())) {
+            table.advanceColumnSwitch(table.getLastSliceEnd());
+          }
+        });
+  }
+
+  private void dropView(OutputProgress output, StateListener listener) {
+    int viewId = output.getId().definitionId();
+    outputs.tables.values().forEach(table -> table.getViewColumns().endEarlyVersions(viewId, 0));
+    results.dropStream(viewId);
+    Collection<PendingWindow> windows = output.getPendingWindows().values();
+    listener.onViewDropped(
+        new DiscardedWindows(
+            viewId,
+            output.getNextWindowStart(),
+            windows.size(),
+            output
+                .findEventSteps()
+                .map(EventSteps::getRecordCount)
+                .orElseGet(() -> windows.stream().mapToLong(PendingWindow::getRecordCount).sum())));
+    outputs.innerViews.listFamily(output).forEach(this::removeView);
+  }
+
+  void removeView(OutputProgress output) {
+    output
+        .findEventSteps()
+        .ifPresent(steps -> List.copyOf(steps.getLogs()).forEach(this::removeCollector));
+    outputs.views.remove(output.getId().definitionId());
+    output.getPendingWindows().values().stream()
+        .flatMap(PendingWindow::streamIntervals)
+        .forEach(slices::discard);
+    output.findDerivedInput().ifPresent(input -> chunks.releaseResults(input.listChunks()));
+    output.findStateLog().ifPresent(log -> log.deleteBefore(Long.MAX_VALUE, chunks));
+  }
+
+  void removeCollector(CollectedLog log) {
+    outputs.collectors.removeOutput(log);
+    outputs.tables
+        .values()
+        .forEach(table -> table.getViewColumns().endEarlyVersions(log.getCollector().id(), 0));
+    log.getOutput().getPendingWindows().values().forEach(slices::discard);
+    log.delete(chunks);
+  }
+
+  /**
+   * Gives a view's unpublished windows the functions of its latest version. Each incomplete
+   * interval that this changes starts a new generation, so that no result mixes two versions.
+   */
+  void rebindFunctions(int viewId) {
+    OutputProgress output = outputs.findOutput(new OutputId.Rows(viewId)).orElseThrow();
+    if (output.getVersions().size() == 1 && output.findCollectedLog().isEmpty()) {
+      return;
+    }
+    // A collector gets the functions of its view.
+    OutputProgress owner = Objects.requireNonNull(outputs.views.get(Collector.getViewId(viewId)));
+    var rebinder = new FunctionRebinder(owner.getLatestVersion().getValue().view().orElseThrow());
+    if (!output.rebindVersions(rebinder)) {
+      return;
+    }
+    for (PendingWindow window : output.getPendingWindows().values()) {
+      OutputVersion version = output.getVersion(window.startMillis());
+      if (window instanceof ViewWindow viewWindow
+          && !version.view().orElseThrow().equals(viewWindow.view())) {
+        window
+            .streamIntervals()
+            .filter(interval -> !interval.isComplete())
+            .forEach(interval -> chunks.releaseResults(interval.startGeneration()));
+        viewWindow.setVersion(version);
+      }
+    }
+    Map<TablePlan, TablePlan> reboundPlans = new HashMap<>();
+    for (Slice slice : slices.getSlices()) {
+      slice.setPlan(
+          reboundPlans.computeIfAbsent(slice.plan(), plan -> rebinder.rebindPlan(plan, viewId)));
+    }
+  }
+
+}
