@@ -1,57 +1,26 @@
 package dev.spillway.log.state;
 
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.FunctionDefinition;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.stage.StageGraph;
-import dev.spillway.log.state.catalog.CatalogSwitch;
 import dev.spillway.log.state.catalog.TableInput;
-import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.chunk.JarTable;
 import dev.spillway.log.state.command.BatchDescriptor;
-import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.FieldCodecs;
-import dev.spillway.log.state.command.Member;
-import dev.spillway.log.state.command.Proposal;
 import dev.spillway.log.state.command.ProposalId;
-import dev.spillway.log.state.command.SequencerEntry;
 import dev.spillway.log.state.input.InputBatch;
 import dev.spillway.log.state.input.InputChunk;
-import dev.spillway.log.state.input.PoisonedRecords;
-import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.membership.Incarnation;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.producer.AppendResult.Status;
-import dev.spillway.log.state.producer.Deduplication;
-import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.time.LostHistory;
-import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateLog;
-import dev.spillway.transport.Address;
-import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
- * Applies {@link Command.CommitInput}: decides the outcome of each batch of a chunk, and gives the new ones their offsets, their arrival time and their slice.
+ * Applies {@link Command.CommitInput}: decides the outcome of each batch of a chunk, and gives the
+ * new ones their offsets, their arrival time and their slice.
  *
- * <p>The invariant is that a batch is reported as committed exactly if a slice refers to it. For example, of a chunk with a new batch, a retry and a batch of a dropped table, only the first joins a slice. The chunk is retained once for each table that has a committed batch in it.
+ * <p>The invariant is that a batch is reported as committed exactly if a slice refers to it. For
+ * example, of a chunk with a new batch, a retry and a batch of a dropped table, only the first
+ * joins a slice. The chunk is retained once for each table that has a committed batch in it.
  */
 final class InputSequencer {
   private final SequencerState state;
@@ -98,13 +67,17 @@ final class InputSequencer {
     if (!batchesByTable.isEmpty()) {
       state.getChunks().add(command.chunk(), batchesByTable.size());
     }
-    Incarnation origin = state.getNodes().findLive(ProposalId.getIncarnation(chunkId)).orElseThrow();
+    Incarnation origin =
+        state.getNodes().findLive(ProposalId.getIncarnation(chunkId)).orElseThrow();
     batchesByTable.forEach(
         (tableId, batches) -> {
           InputChunk chunk = InputChunk.create(chunkId, state.getTimeMillis(), batches);
           origin.addEvents(chunk.recordCount());
           eventCount += chunk.recordCount();
-          state.getWindows().slices.addInput(tableId, chunk, state.getCatalog(), state.isReplayingVersion3(), listener);
+          state
+              .getWindows()
+              .slices
+              .addInput(tableId, chunk, state.getCatalog(), state.isReplayingVersion3(), listener);
         });
     listener.onBatchesSequenced(chunkId, command.batches(), outcomes);
     return true;
@@ -127,16 +100,23 @@ final class InputSequencer {
       table.skipTo(batch.partition(), table.getMaxEndOffset());
     }
     AppendResult outcome =
-        state.getDeduplication().sequence(
-            batch, incarnation, table.getEndOffset(batch.partition()), state.getTimeMillis(), state.getEntryVersion());
+        state
+            .getDeduplication()
+            .sequence(
+                batch,
+                incarnation,
+                table.getEndOffset(batch.partition()),
+                state.getTimeMillis(),
+                state.getEntryVersion());
     if (outcome.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }
     if ((outcome.status() == Status.COMMITTED || outcome.status() == Status.REFUSED)
         && state.getCatalog().findTable(batch.tableId()).orElseThrow().watermark().isPresent()) {
-      table.getWatermark().addBatch(batch, outcome.status() == Status.COMMITTED, state.getTimeMillis());
+      table
+          .getWatermark()
+          .addBatch(batch, outcome.status() == Status.COMMITTED, state.getTimeMillis());
     }
     return outcome;
   }
-
 }

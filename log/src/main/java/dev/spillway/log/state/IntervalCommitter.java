@@ -1,81 +1,33 @@
 package dev.spillway.log.state;
 
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
-import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
-import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TablePlan;
-import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
-import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.IntervalId;
 import dev.spillway.log.state.command.ResultHeader;
-import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.Watermark;
-import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
 import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
-import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.window.CollectedLog;
-import dev.spillway.log.state.window.Compaction;
 import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
-import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
 import dev.spillway.log.state.window.Pane;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
-import dev.spillway.log.state.window.StateLog;
 import dev.spillway.log.state.window.StepWindow;
-import dev.spillway.log.state.window.TableLog;
 import dev.spillway.log.state.window.ViewWindow;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Accepts the results of windows and panes, or gives an interval up.
- * 
- * <p>The invariant is that each result group of an interval accepts exactly one complete result, and only once the interval is closed, so that the result covers all its input. A result of an earlier generation of the interval is rejected.
- * 
- * <p>For example, an owner stalls while it commits group 3, and its standby proposes the same group. The first complete result in the log is accepted. The other is rejected, and its chunks are garbage.
+ *
+ * <p>The invariant is that each result group of an interval accepts exactly one complete result,
+ * and only once the interval is closed, so that the result covers all its input. A result of an
+ * earlier generation of the interval is rejected.
+ *
+ * <p>For example, an owner stalls while it commits group 3, and its standby proposes the same
+ * group. The first complete result in the log is accepted. The other is rejected, and its chunks
+ * are garbage.
  */
 final class IntervalCommitter {
   private final OutputTable outputs;
@@ -126,7 +78,9 @@ final class IntervalCommitter {
   }
 
   private void raiseInputBound(DeadLetterWindow window, long timeMillis) {
-    outputs.findWatermark(window.tableId()).ifPresent(watermark -> watermark.raiseInputBound(timeMillis));
+    outputs
+        .findWatermark(window.tableId())
+        .ifPresent(watermark -> watermark.raiseInputBound(timeMillis));
   }
 
   /** The dead letters of a view are published with those of its table in the same second. */
@@ -137,7 +91,9 @@ final class IntervalCommitter {
         // No second of a table waits for the rows of inner views, so these join the present one.
         boolean isDerived = window.view().isDerived();
         int tableId =
-            isDerived ? outputs.innerViews.getTableId(window.outputId().definitionId()) : window.tableId();
+            isDerived
+                ? outputs.innerViews.getTableId(window.outputId().definitionId())
+                : window.tableId();
         OutputProgress output = Objects.requireNonNull(outputs.deadLetters.get(tableId));
         ((DeadLetterWindow)
                 output.getOrCreateWindow(
@@ -154,9 +110,11 @@ final class IntervalCommitter {
   void skipInterval(PendingInterval interval) {
     if (interval instanceof DeadLetterWindow window) {
       raiseInputBound(
-          window, outputs.findWatermark(window.tableId()).map(Watermark::getHorizonMillis).orElse(0L));
+          window,
+          outputs.findWatermark(window.tableId()).map(Watermark::getHorizonMillis).orElse(0L));
     }
-    outputs.findEventSteps(interval.outputId())
+    outputs
+        .findEventSteps(interval.outputId())
         .ifPresent(steps -> steps.getLogs().forEach(log -> log.cancelCompaction(chunks)));
     chunks.releaseResults(interval.skip());
     if (interval instanceof Pane pane) {
@@ -209,5 +167,4 @@ final class IntervalCommitter {
     chunks.releaseResults(
         interval.getResults().removeStaged(incarnation -> nodes.findLive(incarnation).isPresent()));
   }
-
 }

@@ -1,78 +1,38 @@
 package dev.spillway.log.state;
 
-import dev.spillway.log.state.window.OutputVersion;
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.ClusterSettings;
-import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.IntervalId;
-import dev.spillway.log.state.command.ResultHeader;
-import dev.spillway.log.state.input.InputChunk;
-import dev.spillway.log.state.input.Watermark;
-import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.window.CollectedLog;
-import dev.spillway.log.state.window.Compaction;
-import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
 import dev.spillway.log.state.window.DiscardedWindows;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
-import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
 import dev.spillway.log.state.window.StateCopy;
-import dev.spillway.log.state.window.StateLog;
-import dev.spillway.log.state.window.StepWindow;
-import dev.spillway.log.state.window.TableLog;
 import dev.spillway.log.state.window.ViewWindow;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and stops the outputs as the catalog changes, and releases what a stopped one retains. {@link CatalogSwitch} decides when the changed definition of an existing output takes effect.
+ * Starts and stops the outputs as the catalog changes, and releases what a stopped one retains.
+ * {@link CatalogSwitch} decides when the changed definition of an existing output takes effect.
  */
 final class OutputLifecycle {
   private final OutputTable outputs;
@@ -102,7 +62,8 @@ final class OutputLifecycle {
 
   /** Returns why the views by event time cannot follow {@code next}. */
   Optional<String> findEventTimeRefusalReason(Catalog current, Catalog next) {
-    return outputs.innerViews
+    return outputs
+        .innerViews
         .findRefusalReason(current, next)
         .or(() -> outputs.collectors.findRefusalReason(current, next));
   }
@@ -117,7 +78,8 @@ final class OutputLifecycle {
     catalog.tables().forEach(this::forgetEventTimes);
     outputs.setCatalog(catalog);
     for (TableDefinition table : catalog.tables()) {
-      if (outputs.tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount())) == null) {
+      if (outputs.tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount()))
+          == null) {
         addOutput(
             new OutputId.DeadLetters(table.id()),
             table.name(),
@@ -126,11 +88,11 @@ final class OutputLifecycle {
         if (table.isKeyed()) {
           ViewDefinition view = RowView.create(table);
           addOutput(
-              view.getOutputId(),
-              view.name(),
-              OutputVersion.forView(view, settings),
-              nowMillis);
-          outputs.findOutput(view.getOutputId()).orElseThrow().setLostHistory(results.getLostHistory());
+              view.getOutputId(), view.name(), OutputVersion.forView(view, settings), nowMillis);
+          outputs
+              .findOutput(view.getOutputId())
+              .orElseThrow()
+              .setLostHistory(results.getLostHistory());
         }
       }
     }
@@ -143,20 +105,24 @@ final class OutputLifecycle {
       if (!outputs.views.containsKey(view.id())) {
         OutputVersion version = OutputVersion.forView(view, settings);
         if (view.isDerived()) {
-          outputs.innerViews.startFamily(view, catalog, settings, results.getLostHistory(), nowMillis);
+          outputs.innerViews.startFamily(
+              view, catalog, settings, results.getLostHistory(), nowMillis);
         } else if (view.window().isByEventTime()) {
-          outputs.putOutput(outputs.planStart(view.tableId(), nowMillis).createOutput(view, version));
+          outputs.putOutput(
+              outputs.planStart(view.tableId(), nowMillis).createOutput(view, version));
         } else {
           startView(view, settings, nowMillis, entryVersion);
         }
         results.createStream(view.id(), version.partitionCount());
-        outputs.droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
+        outputs.droppedOffsets.continueStream(
+            view.name(), results.findStream(view.id()).orElseThrow());
         results.skipLostOffsets(view.id());
       }
       if (view.isByEventTime()) {
         outputs.innerViews.switchByEventTime(view, settings, entryVersion);
         for (ViewDefinition scan : view.listScans()) {
-          outputs.planStart(scan.tableId(), nowMillis)
+          outputs
+              .planStart(scan.tableId(), nowMillis)
               .applyView(outputs.collectors.getSteps(scan.id()), scan, settings, entryVersion)
               .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
         }
@@ -175,7 +141,8 @@ final class OutputLifecycle {
       int viewId = output.getId().definitionId();
       if (output.findInnerRole().isEmpty() && !viewIds.contains(viewId)) {
         if (entryVersion > 4) {
-          outputs.droppedOffsets.addStream(output.getName(), results.findStream(viewId).orElseThrow());
+          outputs.droppedOffsets.addStream(
+              output.getName(), results.findStream(viewId).orElseThrow());
         }
         dropView(output, listener);
       }
@@ -188,7 +155,9 @@ final class OutputLifecycle {
   private void forgetEventTimes(TableDefinition next) {
     TableInput input = outputs.tables.get(next.id());
     boolean keepsTime =
-        outputs.getCatalog().findTable(next.id())
+        outputs
+            .getCatalog()
+            .findTable(next.id())
             .filter(next::extendsColumnsOf)
             .flatMap(TableDefinition::watermark)
             .map(WatermarkDefinition::time)
@@ -276,7 +245,8 @@ final class OutputLifecycle {
 
   void removeCollector(CollectedLog log) {
     outputs.collectors.removeOutput(log);
-    outputs.tables
+    outputs
+        .tables
         .values()
         .forEach(table -> table.getViewColumns().endEarlyVersions(log.getCollector().id(), 0));
     log.getOutput().getPendingWindows().values().forEach(slices::discard);
@@ -315,5 +285,4 @@ final class OutputLifecycle {
           reboundPlans.computeIfAbsent(slice.plan(), plan -> rebinder.rebindPlan(plan, viewId)));
     }
   }
-
 }

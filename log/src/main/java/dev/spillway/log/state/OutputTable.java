@@ -2,78 +2,45 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
 import dev.spillway.log.state.catalog.CollectorStart;
 import dev.spillway.log.state.catalog.CollectorTable;
 import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
 import dev.spillway.log.state.catalog.TableInput;
-import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.ClusterSettings;
-import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.IntervalId;
-import dev.spillway.log.state.command.ResultHeader;
-import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.Watermark;
-import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
 import dev.spillway.log.state.result.DroppedOffsets;
 import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.Compaction;
-import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
 import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingWindow;
-import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
 import dev.spillway.log.state.window.StateLog;
-import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.log.state.window.TableLog;
-import dev.spillway.log.state.window.ViewWindow;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The tables' inputs and the {@link OutputProgress} of every output, with the indexes over them.
- * 
- * <p>An <em>output</em> is a sequence of windows: those of a view, of a collector, of a keyed table's changes, or of a table's dead letters. Whoever adds or removes a view or collector must call {@link #indexViews} before the indexes are read again.
+ *
+ * <p>An <em>output</em> is a sequence of windows: those of a view, of a collector, of a keyed
+ * table's changes, or of a table's dead letters. Whoever adds or removes a view or collector must
+ * call {@link #indexViews} before the indexes are read again.
  */
 final class OutputTable {
   final NavigableMap<Integer, TableInput> tables = new TreeMap<>();

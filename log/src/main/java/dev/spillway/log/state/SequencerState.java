@@ -1,8 +1,6 @@
 package dev.spillway.log.state;
 
 import dev.spillway.codec.Format;
-import dev.spillway.log.state.time.ExpiryClock;
-
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -13,10 +11,8 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.chunk.JarTable;
-import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.FeatureRange;
@@ -25,25 +21,19 @@ import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.Proposal;
 import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.state.command.SequencerEntry;
-import dev.spillway.log.state.input.InputBatch;
-import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.PoisonedRecords;
 import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.Incarnation;
 import dev.spillway.log.state.membership.KeyGroupOwners;
 import dev.spillway.log.state.membership.Membership;
 import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.producer.AppendResult;
-import dev.spillway.log.state.producer.AppendResult.Status;
 import dev.spillway.log.state.producer.Deduplication;
 import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.time.ExpiryClock;
 import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.window.Slice;
 import dev.spillway.log.state.window.StateLog;
 import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +46,9 @@ import java.util.stream.Stream;
  * node applies the same entries to its own copy, so applying must be deterministic. Not
  * thread-safe.
  *
- * <p>{@link #apply} takes an entry in four steps. It advances the time and closes the slices that have ended, so no command can add to them. It applies each proposal of a live incarnation. It publishes the windows that are then complete. Last, it deletes what has expired.
+ * <p>{@link #apply} takes an entry in four steps. It advances the time and closes the slices that
+ * have ended, so no command can add to them. It applies each proposal of a live incarnation. It
+ * publishes the windows that are then complete. Last, it deletes what has expired.
  */
 public final class SequencerState {
 
@@ -337,7 +329,10 @@ public final class SequencerState {
           getMaxReleaseCount());
     }
     deduplication.expire(
-        expiry.getMillis(), results.getTimeGaps(), id -> windows.findTable(id) != null, entryVersion);
+        expiry.getMillis(),
+        results.getTimeGaps(),
+        id -> windows.findTable(id) != null,
+        entryVersion);
     Iterator<Slice> slices = windows.getSlices().iterator();
     long oldestInputMillis =
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
@@ -443,7 +438,8 @@ public final class SequencerState {
         values.putWithoutLimit(command.values());
         yield true;
       }
-      case Command.RestoreWindowVersion command -> windows.migration.restoreVersion(command, settings);
+      case Command.RestoreWindowVersion command ->
+          windows.migration.restoreVersion(command, settings);
       case Command.ImportDeadLetters command -> {
         // A slower node may have read rows that were published after the import.
         if (isImportingDeadLetters) {
@@ -488,9 +484,10 @@ public final class SequencerState {
       case Command.ArchiveResults command ->
           !getMembership().hasStaleReplica(command.chunk()) && results.archiveEntries(command);
       case Command.SetRetention command -> {
-        if (entryVersion > 4 && command.millis().filter(millis -> millis < settings.retentionMillis()).isPresent()) {
- expiry.setRetentionLowered(true);
- }
+        if (entryVersion > 4
+            && command.millis().filter(millis -> millis < settings.retentionMillis()).isPresent()) {
+          expiry.setRetentionLowered(true);
+        }
         settings = settings.withRetention(command);
         yield true;
       }
@@ -572,7 +569,8 @@ public final class SequencerState {
 
   /** Returns why {@code next} cannot replace the catalog. */
   public Optional<String> findCatalogRefusalReason(Catalog next) {
-    return windows.lifecycle
+    return windows
+        .lifecycle
         .findEventTimeRefusalReason(catalog, next)
         .or(() -> planSwitch(next).findRefusalReason());
   }

@@ -2,80 +2,38 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
 import dev.spillway.log.state.catalog.SlicePlanCodec;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.ClusterSettings;
-import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.IntervalId;
-import dev.spillway.log.state.command.ResultHeader;
 import dev.spillway.log.state.input.InputChunk;
-import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
-import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.window.CollectedLog;
-import dev.spillway.log.state.window.Compaction;
-import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
-import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
 import dev.spillway.log.state.window.PendingInterval;
-import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
-import dev.spillway.log.state.window.StateLog;
-import dev.spillway.log.state.window.StepWindow;
-import dev.spillway.log.state.window.TableLog;
-import dev.spillway.log.state.window.ViewWindow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns committed input to {@link Slice}s, and retains each slice while an interval needs it.
- * 
- * <p>The invariant is that a slice lies inside one window or pane of every output that reads its table. It is <em>open</em> until the sequencer's time reaches its end, then <em>closed</em>, and is <em>released</em> with its chunks once the last of its intervals has let go of it.
- * 
- * <p>For example, a table has a view of 1 s and one of 10 s. A batch at 12:00:00.100 opens the slice that ends at 12:00:00.400. It is released once the short window and the dead letters of that second are published, and the long window's first pane has committed.
+ *
+ * <p>The invariant is that a slice lies inside one window or pane of every output that reads its
+ * table. It is <em>open</em> until the sequencer's time reaches its end, then <em>closed</em>, and
+ * is <em>released</em> with its chunks once the last of its intervals has let go of it.
+ *
+ * <p>For example, a table has a view of 1 s and one of 10 s. A batch at 12:00:00.100 opens the
+ * slice that ends at 12:00:00.400. It is released once the short window and the dead letters of
+ * that second are published, and the long window's first pane has committed.
  */
 final class SliceTable {
   /**
@@ -174,7 +132,12 @@ final class SliceTable {
   /** Adds the finished rows of inner views as a closed slice of the input of {@code view}. */
   Slice addInnerRows(ViewDefinition view, long endMillis, List<InputChunk> rows, long nowMillis) {
     Slice slice =
-        new Slice(view.createInputPlan(), endMillis - 1, endMillis, false, featureLevels.getCommittedLevel());
+        new Slice(
+            view.createInputPlan(),
+            endMillis - 1,
+            endMillis,
+            false,
+            featureLevels.getCommittedLevel());
     rows.forEach(slice::add);
     addSlice(slice);
     openSlices.remove(slice);

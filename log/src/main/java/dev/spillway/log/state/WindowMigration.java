@@ -1,79 +1,22 @@
 package dev.spillway.log.state;
 
-import dev.spillway.log.state.window.OutputVersion;
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
-import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
-import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
-import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.IntervalId;
 import dev.spillway.log.state.command.ResultHeader;
-import dev.spillway.log.state.input.InputChunk;
-import dev.spillway.log.state.input.Watermark;
-import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
-import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.window.CollectedLog;
-import dev.spillway.log.state.window.Compaction;
 import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
-import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
-import dev.spillway.log.state.window.StateLog;
-import dev.spillway.log.state.window.StepWindow;
-import dev.spillway.log.state.window.TableLog;
 import dev.spillway.log.state.window.ViewWindow;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Brings the unpublished windows of earlier entry versions under the present rules.
- */
+/** Brings the unpublished windows of earlier entry versions under the present rules. */
 final class WindowMigration {
   private final OutputTable outputs;
   private final SliceTable slices;
@@ -163,7 +106,8 @@ final class WindowMigration {
     }
     PendingWindow window =
         output.getPendingWindows().isEmpty()
-            ? output.reopenWindow(nowMillis - DeadLetterWindow.LENGTH_MILLIS, outputs.getKeyGroups())
+            ? output.reopenWindow(
+                nowMillis - DeadLetterWindow.LENGTH_MILLIS, outputs.getKeyGroups())
             : output.getPendingWindows().firstEntry().getValue();
     ResultHeader header =
         new ResultHeader(window.getId(), 0, 0, true, rows.rowCount(), 0, rows.recordCount(), 0, 0);
@@ -178,5 +122,4 @@ final class WindowMigration {
     window.getResults().add(result);
     chunks.releaseResults(window.checkResults());
   }
-
 }

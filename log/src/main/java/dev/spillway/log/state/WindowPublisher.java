@@ -1,81 +1,36 @@
 package dev.spillway.log.state;
 
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
-import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
-import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
-import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
-import dev.spillway.log.state.command.IntervalId;
-import dev.spillway.log.state.command.ResultHeader;
 import dev.spillway.log.state.input.InputChunk;
-import dev.spillway.log.state.input.Watermark;
-import dev.spillway.log.state.membership.FeatureLevels;
-import dev.spillway.log.state.membership.KeyGroupOwners;
-import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.window.CollectedLog;
-import dev.spillway.log.state.window.Compaction;
-import dev.spillway.log.state.window.DeadLetterWindow;
 import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
 import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
 import dev.spillway.log.state.window.StateLog;
 import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.log.state.window.TableLog;
-import dev.spillway.log.state.window.ViewWindow;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes the finished windows of all outputs after each entry.
- * 
- * <p>The invariant is that an output publishes each window once, in order, with none left out. A window without input is published as soon as it has ended, and any other once it has all its results. Outputs do not wait for each other, except that a reader waits for its inner views.
- * 
- * <p>For example, the results of 12:00:02 commit while 12:00:01 still lacks one group. Nothing is published until that group commits, and then both windows are, in the same entry.
+ *
+ * <p>The invariant is that an output publishes each window once, in order, with none left out. A
+ * window without input or running state is published as soon as it has ended, and any other once it
+ * has all its results. Outputs do not wait for each other, except that a reader waits for its inner
+ * views.
+ *
+ * <p>For example, the results of 12:00:02 commit while 12:00:01 still lacks one group. Nothing is
+ * published until that group commits, and then both windows are, in the same entry.
  */
 final class WindowPublisher {
   private final OutputTable outputs;
@@ -85,7 +40,13 @@ final class WindowPublisher {
   private final ChunkTable chunks;
   private final ResultIndex results;
 
-  WindowPublisher(OutputTable outputs, SliceTable slices, IntervalCommitter committer, OutputLifecycle lifecycle, ChunkTable chunks, ResultIndex results) {
+  WindowPublisher(
+      OutputTable outputs,
+      SliceTable slices,
+      IntervalCommitter committer,
+      OutputLifecycle lifecycle,
+      ChunkTable chunks,
+      ResultIndex results) {
     this.outputs = outputs;
     this.slices = slices;
     this.committer = committer;
@@ -144,7 +105,8 @@ final class WindowPublisher {
     outputs.getStateLogs().forEach(log -> log.update(chunks));
     outputs.getEventSteps().forEach(steps -> updateCollectors(steps, nowMillis));
     // A dropped table's dead letters are still published.
-    outputs.deadLetters
+    outputs
+        .deadLetters
         .values()
         .removeIf(output -> outputs.isDropped(output) && output.getPendingWindows().isEmpty());
   }
@@ -174,7 +136,8 @@ final class WindowPublisher {
         tableLog.get().addWindow(window);
       } else if (collectedLog.isPresent()) {
         times =
-            outputs.collectors
+            outputs
+                .collectors
                 .getSteps(output.getId().definitionId())
                 .addWindow(collectedLog.get(), window);
       } else {
@@ -197,7 +160,10 @@ final class WindowPublisher {
     output
         .findEventSteps()
         .ifPresentOrElse(
-            steps -> steps.advanceIntervals(outputs.getKeyGroups(), nowMillis).forEach(committer::skipInterval),
+            steps ->
+                steps
+                    .advanceIntervals(outputs.getKeyGroups(), nowMillis)
+                    .forEach(committer::skipInterval),
             () -> output.createStepsWithoutInput(output.getClockMillis(nowMillis)));
     output.findDerivedInput().ifPresent(input -> input.closeIntervals(nowMillis));
     return output.getNextWindowStart();
@@ -219,7 +185,8 @@ final class WindowPublisher {
 
   /** Tells the watermark what a collector has found in the input before its next window. */
   private void reportInput(CollectedLog log, EventTimes times) {
-    outputs.findWatermark(log.getCollector().tableId())
+    outputs
+        .findWatermark(log.getCollector().tableId())
         .orElseThrow()
         .addInput(log.getOutput().getNextWindowStart(), times);
   }
@@ -290,5 +257,4 @@ final class WindowPublisher {
       return outputs.innerViews.restartState(view, chunks::releaseResults);
     }
   }
-
 }

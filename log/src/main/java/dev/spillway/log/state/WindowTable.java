@@ -2,76 +2,42 @@ package dev.spillway.log.state;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
-import dev.spillway.log.state.catalog.CatalogSwitch;
-import dev.spillway.log.state.catalog.CollectorStart;
-import dev.spillway.log.state.catalog.CollectorTable;
-import dev.spillway.log.state.catalog.InnerViewTable;
-import dev.spillway.log.state.catalog.SlicePlanCodec;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.IntervalId;
-import dev.spillway.log.state.command.ResultHeader;
-import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.membership.KeyGroupOwners;
 import dev.spillway.log.state.membership.Membership;
-import dev.spillway.log.state.membership.NodeTable;
-import dev.spillway.log.state.result.DroppedOffsets;
 import dev.spillway.log.state.result.ResultIndex;
-import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.Compaction;
-import dev.spillway.log.state.window.DeadLetterWindow;
-import dev.spillway.log.state.window.DerivedInput;
-import dev.spillway.log.state.window.DiscardedWindows;
 import dev.spillway.log.state.window.EventSteps;
-import dev.spillway.log.state.window.FunctionRebinder;
 import dev.spillway.log.state.window.OutputProgress;
-import dev.spillway.log.state.window.Pane;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.log.state.window.StateCopy;
 import dev.spillway.log.state.window.StateLog;
-import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.log.state.window.TableLog;
-import dev.spillway.log.state.window.ViewWindow;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers queries about the unpublished windows and their input. Only this package can reach the parts that change them: {@link SliceTable} takes the input, {@link IntervalCommitter} the results, {@link WindowPublisher} publishes, and {@link OutputLifecycle} follows the catalog.
+ * Answers queries about the unpublished windows and their input. Only this package can reach the
+ * parts that change them: {@link SliceTable} takes the input, {@link IntervalCommitter} the
+ * results, {@link WindowPublisher} publishes, and {@link OutputLifecycle} follows the catalog.
  */
 public final class WindowTable {
   final OutputTable outputs;
@@ -82,7 +48,11 @@ public final class WindowTable {
   final WindowMigration migration;
   private final ResultIndex results;
 
-  WindowTable(ChunkTable chunks, ResultIndex results, FeatureLevels featureLevels, Supplier<KeyGroups> keyGroups) {
+  WindowTable(
+      ChunkTable chunks,
+      ResultIndex results,
+      FeatureLevels featureLevels,
+      Supplier<KeyGroups> keyGroups) {
     this.results = results;
     outputs = new OutputTable(results, keyGroups);
     slices = new SliceTable(outputs, chunks, featureLevels);
@@ -163,7 +133,8 @@ public final class WindowTable {
 
   /** Returns the rows of a keyed table. */
   public Optional<TableLog> findTableLog(int tableId) {
-    return Optional.ofNullable(outputs.keyedTables.get(tableId)).flatMap(OutputProgress::findTableLog);
+    return Optional.ofNullable(outputs.keyedTables.get(tableId))
+        .flatMap(OutputProgress::findTableLog);
   }
 
   public List<TableLog> listTableLogs() {
@@ -192,19 +163,24 @@ public final class WindowTable {
 
   /** Returns the offset at which a view's partition began. Lower ones belong to dropped views. */
   public long getInitialOffset(int viewId, int partition) {
-    return outputs.findOutput(new OutputId.Rows(viewId))
+    return outputs
+        .findOutput(new OutputId.Rows(viewId))
         .map(output -> outputs.droppedOffsets.getOffset(output.getName(), partition))
         .orElse(0L);
   }
 
   /** Returns the end of an output's first window that is not published. */
   public Optional<Long> findNextWindowEnd(OutputId outputId) {
-    return outputs.findOutput(outputId).map(output -> output.getWindowEnd(output.getNextWindowStart()));
+    return outputs
+        .findOutput(outputId)
+        .map(output -> output.getWindowEnd(output.getNextWindowStart()));
   }
 
   /** Returns the time from which a view counts events by its definition in the catalog. */
   public Optional<Long> findDefinitionStart(int viewId) {
-    return outputs.findOutput(new OutputId.Rows(viewId)).map(output -> output.getLatestVersion().getKey());
+    return outputs
+        .findOutput(new OutputId.Rows(viewId))
+        .map(output -> output.getLatestVersion().getKey());
   }
 
   /** Returns {@link #findDefinitionStart} of each view, by id. */
@@ -279,7 +255,8 @@ public final class WindowTable {
 
   /** Returns whether a dropped view with the name of this one had a gap at {@code offset}. */
   public boolean isLostInDroppedView(int viewId, int partition, long offset) {
-    return outputs.findOutput(new OutputId.Rows(viewId))
+    return outputs
+        .findOutput(new OutputId.Rows(viewId))
         .filter(output -> outputs.droppedOffsets.isLost(output.getName(), partition, offset))
         .isPresent();
   }
@@ -307,7 +284,10 @@ public final class WindowTable {
 
   /** Returns the columns that views and their unpublished windows join before the aggregate. */
   public List<Projection> listProjections() {
-    return outputs.getJoiningViews().stream().flatMap(OutputProgress::streamProjections).distinct().toList();
+    return outputs.getJoiningViews().stream()
+        .flatMap(OutputProgress::streamProjections)
+        .distinct()
+        .toList();
   }
 
   void restore(WireReader reader, Catalog catalog, long nowMillis) {

@@ -272,7 +272,8 @@ class CatalogModelTest {
     return LongStream.rangeClosed(0, 60)
         .map(second -> firstMillis + 1000 * second)
         .mapToObj(
-            millis -> windowTable.slices.createSlice(tableId, input, state.getCatalog(), millis, false))
+            millis ->
+                windowTable.slices.createSlice(tableId, input, state.getCatalog(), millis, false))
         .map(Slice::plan)
         .toList();
   }

@@ -2,7 +2,6 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.OutputId;
@@ -22,6 +21,7 @@ import dev.spillway.log.state.result.ResultHistory;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.result.ResultStream;
 import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingInterval;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -239,7 +239,10 @@ class RetentionTest {
     int tableId = SequencerFixture.TABLE_ID;
     var input =
         InputChunk.create(++lastChunkId, startMillis, List.of(new InputBatch(0, 100, 0, 0, 1)));
-    state.getWindows().slices.addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
+    state
+        .getWindows()
+        .slices
+        .addInput(tableId, input, state.getCatalog(), true, StateListener.NONE);
     for (PendingInterval window : List.copyOf(state.getWindows().listIncompleteIntervals())) {
       for (int group = 0; group < window.getResultGroupCount(); group++) {
         var header =

@@ -1,6 +1,5 @@
 package dev.spillway.log.state.catalog;
 
-import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
@@ -8,6 +7,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.OutputVersion;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -215,8 +215,7 @@ public final class CatalogSwitch {
   }
 
   private static boolean hasInnerViews(OutputProgress output, ViewDefinition view) {
-    return view.isDerived()
-        || output.getVersions().stream().anyMatch(OutputVersion::isDerived);
+    return view.isDerived() || output.getVersions().stream().anyMatch(OutputVersion::isDerived);
   }
 
   private boolean canStartEarly(ViewDefinition view) {
@@ -266,9 +265,7 @@ public final class CatalogSwitch {
                 .withStateStart(getStateStart(output, change.view, switchMillis)));
       } else {
         output.switchVersion(
-            change.earliestMillis,
-            switchMillis,
-            OutputVersion.forView(change.view, settings));
+            change.earliestMillis, switchMillis, OutputVersion.forView(change.view, settings));
       }
     }
     return switchMillis;

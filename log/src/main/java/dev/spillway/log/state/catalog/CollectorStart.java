@@ -1,6 +1,5 @@
 package dev.spillway.log.state.catalog;
 
-import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -11,6 +10,7 @@ import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingWindow;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.spillway.log.state.catalog;
 
-import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
@@ -12,6 +11,7 @@ import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.window.DerivedInput;
 import dev.spillway.log.state.window.InnerRole;
 import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.WindowSummary;
 import java.util.ArrayList;
 import java.util.Comparator;

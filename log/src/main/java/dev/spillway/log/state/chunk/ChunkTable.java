@@ -1,11 +1,10 @@
 package dev.spillway.log.state.chunk;
 
-import dev.spillway.log.state.command.Command;
-
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.collection.CursorMap;
 import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.membership.Membership;
 import java.util.ArrayDeque;

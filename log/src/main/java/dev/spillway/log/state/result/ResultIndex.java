@@ -1,6 +1,5 @@
 package dev.spillway.log.state.result;
 
-import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.KeyGroups;
@@ -14,6 +13,7 @@ import dev.spillway.log.state.migration.Version3Retention;
 import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.time.TimeGaps;
 import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.WindowSummary;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -201,9 +201,7 @@ public final class ResultIndex {
    * describes, unless {@code version} has split its rows by the keys of an earlier one.
    */
   private static List<PublishedWindows.Part> assignOffsets(
-      ResultStream stream,
-      OutputVersion version,
-      Collection<List<Command.CommitResult>> results) {
+      ResultStream stream, OutputVersion version, Collection<List<Command.CommitResult>> results) {
     int partitionCount = stream.getPartitionCount();
     ToIntFunction<ResultHeader> getIndex =
         version.partitionKeys().isEmpty() ? ResultHeader::group : ResultHeader::partition;

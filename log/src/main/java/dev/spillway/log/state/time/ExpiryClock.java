@@ -5,9 +5,11 @@ import dev.spillway.codec.WireWriter;
 import java.time.Duration;
 
 /**
- * The time against which the ages of results and producers are measured. It follows the sequencer's time, but is suspended for a while after an outage.
+ * The time against which the ages of results and producers are measured. It follows the sequencer's
+ * time, but is suspended for a while after an outage.
  *
- * <p>For example, a cluster stops at 12:00 and starts again at 15:00. This clock shows 12:00 until 15:10, so a producer can still retry the batch that it sent at 11:59.
+ * <p>For example, a cluster stops at 12:00 and starts again at 15:00. This clock shows 12:00 until
+ * 15:10, so a producer can still retry the batch that it sent at 11:59.
  */
 public final class ExpiryClock {
   /** A longer gap between entries is an outage, or a step of the clocks. */

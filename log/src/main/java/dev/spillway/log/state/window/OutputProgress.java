@@ -4,17 +4,12 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.RowView;
-import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.stage.StageGraph;
-import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.time.LostHistory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,9 +28,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The window progress of one view, of a keyed table's changes, or of a table's dead letters.
  *
- * <p>The invariant is that each window before {@link #getNextWindowStart} is published, and none after it. A later window has a {@link PendingWindow} only if it has input or running state. Its bounds follow from the {@link OutputVersion} at its start, so they are known without one.
+ * <p>The invariant is that each window before {@link #getNextWindowStart} is published, and none
+ * after it. A later window has a {@link PendingWindow} only if it has input or running state. Its
+ * bounds follow from the {@link OutputVersion} at its start, so they are known without one.
  *
- * <p>For example, a view of 1 s is replaced by one of 5 s at 12:00:02. It then has two versions, of which the second starts at 12:00:05. The first is removed once 12:00:04 is published.
+ * <p>For example, a view of 1 s is replaced by one of 5 s at 12:00:02. It then has two versions, of
+ * which the second starts at 12:00:05. The first is removed once 12:00:04 is published.
  */
 public final class OutputProgress {
   static final int MAX_STEPS_AHEAD = 16;
@@ -331,7 +329,8 @@ public final class OutputProgress {
   }
 
   void mapViews(UnaryOperator<ViewDefinition> mapper) {
-    versions.replaceAll((_, version) -> version.withView(mapper.apply(version.view().orElseThrow())));
+    versions.replaceAll(
+        (_, version) -> version.withView(mapper.apply(version.view().orElseThrow())));
   }
 
   /** Lets the latest version, and its state, begin at the later time {@code startMillis}. */
@@ -516,7 +515,8 @@ public final class OutputProgress {
     } else {
       int versionCount = reader.readCount();
       output =
-          new OutputProgress(id, name, OutputVersion.readFrom(reader, catalog), reader.readVarLong());
+          new OutputProgress(
+              id, name, OutputVersion.readFrom(reader, catalog), reader.readVarLong());
       for (int index = 1; index < versionCount; index++) {
         OutputVersion version = OutputVersion.readFrom(reader, catalog);
         output.versions.put(reader.readVarLong(), version);

@@ -3,32 +3,14 @@ package dev.spillway.log.state.window;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.DataType;
-import dev.spillway.engine.plan.KeyGroups;
-import dev.spillway.engine.plan.Lookup;
-import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
-import dev.spillway.engine.plan.Projection;
-import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.command.ClusterSettings;
-import dev.spillway.log.state.time.LostHistory;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.IntPredicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One definition of an output. Dead letters have a single one, without a {@code view}.
@@ -40,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param partitionKeyTypes the earlier types of those keys, or none if the present ones give the
  *     same hash
  * @param windowMillis the length of a window, or of a step
- * @param stateStartMillis when its running state began, which can be in an earlier version. It is
- *     0 if its table had no input before, or if it has no such state
+ * @param stateStartMillis when its running state began, which can be in an earlier version. It is 0
+ *     if its table had no input before, or if it has no such state
  */
 public record OutputVersion(
     int tableId,
@@ -134,13 +116,7 @@ public record OutputVersion(
 
   public OutputVersion withStateStart(long startMillis) {
     return new OutputVersion(
-        tableId,
-        windowMillis,
-        partitionCount,
-        view,
-        partitionKeys,
-        partitionKeyTypes,
-        startMillis);
+        tableId, windowMillis, partitionCount, view, partitionKeys, partitionKeyTypes, startMillis);
   }
 
   /** Returns the start of the window or step of {@code timeMillis}, if no time is lost. */
@@ -155,9 +131,7 @@ public record OutputVersion(
     return alignStart(timeMillis) + windowMillis;
   }
 
-  /**
-   * Panes are cut at each whole second of arrival time, and at the end of each window or step.
-   */
+  /** Panes are cut at each whole second of arrival time, and at the end of each window or step. */
   long alignPaneStart(long timeMillis) {
     return isByEventTime()
         ? alignStart(timeMillis)

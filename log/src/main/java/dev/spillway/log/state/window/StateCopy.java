@@ -21,8 +21,8 @@ import java.util.Optional;
  * For example, a reader of the day's totals is created at 14:30:04.5. It takes the segments up to
  * 14:30:05 about 50 ms after that time, and its first window starts at midnight.
  *
- * @param sourceStartMillis the {@link OutputVersion#stateStartMillis} of the upstream
- *     view, which identifies its aggregate
+ * @param sourceStartMillis the {@link OutputVersion#stateStartMillis} of the upstream view, which
+ *     identifies its aggregate
  * @param originMillis when the copied state began; empty while the copy is pending
  */
 public record StateCopy(

@@ -13,6 +13,8 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaConstructor;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.spillway.engine.aggregate.KeyIndex;
@@ -26,6 +28,13 @@ import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Decimals;
 import dev.spillway.engine.vector.TimeZones;
 import dev.spillway.engine.vector.Timestamps;
+import dev.spillway.log.state.ArchivePlanner;
+import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.WaitingInput;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.membership.PlacementPolicy;
+import dev.spillway.log.state.window.OutputProgress;
+import dev.spillway.log.state.window.WindowResults;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Clock;
 import dev.spillway.transport.ExecutorScheduler;
@@ -48,6 +57,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,6 +129,27 @@ class ArchitectureTest {
           "worker",
           List.of(BatchRange.class, EvaluationProgress.class));
 
+  /** The names of methods that change nothing. A new mutator must not have such a name. */
+  private static final Pattern QUERY_NAME =
+      Pattern.compile(
+          "(can|compute|contains|count|find|get(?!OrCreate)|has|is|list|stream)([A-Z].*)?"
+              + "|(start|end)Millis|(output|table)Id|incarnation|plan|view|equals|hashCode|toString");
+
+  /** Classes of the state machine that are immutable, or whose instances are no part of a state. */
+  private static final DescribedPredicate<JavaClass> UNREPLICATED_CLASSES =
+      resideInAnyPackage(expandPackages("log.state.collection log.state.command"))
+          .or(describe("are records", JavaClass::isRecord))
+          .or(
+              belongToAnyOf(
+                  ArchivePlanner.class,
+                  ChunkTable.Scan.class,
+                  PlacementPolicy.class,
+                  WaitingInput.class));
+
+  /** The other methods that leave the replicated content of a state as it is. */
+  private static final Set<String> OBSERVER_METHODS =
+      Set.of("ChunkTable.openScan", "ChunkTable.setListener", "ImportedDeadLetters.markRanges");
+
   @ParameterizedTest
   @CsvSource({
     "codec,     ''",
@@ -149,6 +180,29 @@ class ArchitectureTest {
   @Test
   void packagesHaveNoCycles() {
     slices().matching("dev.spillway.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** A change by another route would happen on one node only, so the states would diverge. */
+  @Test
+  void replicatedStateChangesOnlyThroughSequencerState() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.spillway.log.state..")
+        .should()
+        .accessTargetWhere(describe("it can change the state", ArchitectureTest::canChangeState))
+        .orShould()
+        .dependOnClassesThat(
+            resideInAnyPackage(expandPackages("log.state.catalog log.state.migration"))
+                .or(belongToAnyOf(OutputProgress.class, WindowResults.class)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void stateRuleRecognizesAMutator() {
+    assertThat(CLASSES.get(ChunkTable.class).getAccessesToSelf())
+        .filteredOn(access -> access.getName().equals("release"))
+        .isNotEmpty()
+        .allMatch(ArchitectureTest::canChangeState);
   }
 
   @Test
@@ -201,6 +255,22 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class))
         .check(CLASSES);
+  }
+
+  private static boolean canChangeState(JavaAccess<?> access) {
+    JavaClass owner = access.getTargetOwner();
+    if (!owner.getPackageName().startsWith("dev.spillway.log.state")
+        || owner.isEquivalentTo(SequencerState.class)
+        || owner.isEnum()
+        || UNREPLICATED_CLASSES.test(owner)) {
+      return false;
+    }
+    if (access instanceof JavaFieldAccess field) {
+      return field.getAccessType() == JavaFieldAccess.AccessType.SET;
+    }
+    return !access.getName().equals(JavaConstructor.CONSTRUCTOR_NAME)
+        && !QUERY_NAME.matcher(access.getName()).matches()
+        && !OBSERVER_METHODS.contains(owner.getSimpleName() + "." + access.getName());
   }
 
   private static boolean isNondeterministic(JavaAccess<?> access) {

@@ -16,8 +16,7 @@ public final class Slices {
 
   /** Makes a window of {@code view} wait for {@code slice}. */
   public static void addPendingWindow(Slice slice, ViewDefinition view) {
-    OutputVersion version =
-        OutputVersion.forView(view, ClusterSettings.forNodeCount(1));
+    OutputVersion version = OutputVersion.forView(view, ClusterSettings.forNodeCount(1));
     new OutputProgress(view.getOutputId(), view.name(), version, 0)
         .getOrCreateWindow(slice.startMillis(), KeyGroups.SINGLE)
         .addSlice(slice);
