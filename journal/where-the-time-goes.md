@@ -239,3 +239,4 @@ One run each, on other clusters unless the row says so. The other journal files 
 1. Where do a result's copies, commit and delivery lose their 45 ms, when the round trip is 2 ms and a sync takes under 1? Loopback has neither the tunnel nor a congestion control that paces.
 2. What does a node of 4 cores spend on `sellers` near its capacity? One machine gives a node one core and a fifth of that rate.
 3. Do the changes that follow hold the main job's limits: in three bursts beside 0.6.0, after a step and faults, and for 300 s?
+4. Do 9, and then 18, nodes of 8 cores hold all views of `fraud` and `sellers` at 333,000 events/s each, and what is late when the leader's zone is lost? One machine carries a tenth of the full rate.
