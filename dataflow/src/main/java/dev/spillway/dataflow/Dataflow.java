@@ -122,7 +122,7 @@ public final class Dataflow {
 
   /** Attaches to the log and the network. Call once, on the main loop. */
   public void start() {
-    spillArea.deleteLeftoverFiles();
+    spillArea.deleteStaleFiles();
     log.addListener(new StateObserver());
     tables.start();
     log.addListener(mirrors);

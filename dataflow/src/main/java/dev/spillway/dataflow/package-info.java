@@ -5,7 +5,7 @@
  * <pre>
  * router -> UnitCoordinator -> Outbox ==(Exchange)==> MergeCoordinator -> log
  *           one table per      kept until the         one table per
- *           cover unit         result commits         stage and group
+ *           unit               result commits         stage and group
  * </pre>
  *
  * <p>Control logic runs on the node's main loop, and tables are touched only on its compute thread.

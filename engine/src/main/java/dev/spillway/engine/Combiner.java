@@ -6,6 +6,7 @@ import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.aggregate.OutputState;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.nio.ByteBuffer;
@@ -15,8 +16,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Folds the partials of one cover unit as they arrive. An output id is a view's id, or the negated
- * id of the table or a view for its dead letters. Not thread-safe.
+ * Folds the partials of one unit as they arrive. An output id is a view's id, or the negated id of
+ * the table or a view for its dead letters. Not thread-safe.
  */
 public final class Combiner {
   private final TablePlan plan;
@@ -48,7 +49,7 @@ public final class Combiner {
       totalsByOutputId.put(
           view.id(),
           new Totals(view.isRowStream() ? RowBlocks.forRowStream() : tables.getTable(index)));
-      totalsByOutputId.put(-view.id(), createDeadLetterTotals());
+      totalsByOutputId.put(OutputId.encodeDeadLetters(view.id()), createDeadLetterTotals());
     }
     totalsByOutputId.put(-plan.table().id(), createDeadLetterTotals());
   }
@@ -82,10 +83,10 @@ public final class Combiner {
   public void moveDeadLettersToTable() {
     Totals table = getTotals(-plan.table().id());
     for (ViewDefinition view : plan.views()) {
-      Totals moved = getTotals(-view.id());
+      Totals moved = getTotals(OutputId.encodeDeadLetters(view.id()));
       table.state.merge(moved.state.split(KeyGroups.SINGLE)[0]);
       table.deadLetterCount += moved.deadLetterCount;
-      totalsByOutputId.put(-view.id(), createDeadLetterTotals());
+      totalsByOutputId.put(OutputId.encodeDeadLetters(view.id()), createDeadLetterTotals());
       getTotals(view.id()).deadLetterDigest = 0;
     }
   }
@@ -164,7 +165,9 @@ public final class Combiner {
         (outputId, totals) -> {
           if (totals.state instanceof RowBlocks blocks) {
             blocks.encodeSlices(
-                outputId < 0 ? KeyGroups.SINGLE : keyGroupsByViewId.apply(outputId),
+                OutputId.isDeadLetters(outputId)
+                    ? KeyGroups.SINGLE
+                    : keyGroupsByViewId.apply(outputId),
                 blockBytes,
                 (slice, keyGroup) ->
                     consumer.accept(

@@ -3,6 +3,7 @@ package dev.spillway.engine;
 import dev.spillway.codec.FormatException;
 import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -54,7 +55,8 @@ public final class PartialValidator {
           "output %d has %d dead letters, expected at most %d"
               .formatted(section.outputId(), section.deadLetterCount(), recordCount));
     }
-    long rowCount = section.outputId() < 0 ? RowBlocks.validate(section.state()) : 0;
+    long rowCount =
+        OutputId.isDeadLetters(section.outputId()) ? RowBlocks.validate(section.state()) : 0;
     if (rowCount > section.deadLetterCount()) {
       throw new FormatException(
           "partial has %d rows for %d dead letters".formatted(rowCount, section.deadLetterCount()));

@@ -4,6 +4,7 @@ import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class Partials {
   /** Returns the {@link EventTimes#greatestMillis} that the partial's collectors have found. */
   public static long readGreatestEventMillis(ByteBuffer partial) {
     return readSections(partial).stream()
-        .filter(section -> section.outputId() > 0)
+        .filter(section -> OutputId.isRows(section.outputId()))
         .mapToLong(section -> section.eventTimes().greatestMillis())
         .reduce(0, Math::max);
   }

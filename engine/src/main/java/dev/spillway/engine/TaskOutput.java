@@ -4,6 +4,7 @@ import dev.spillway.engine.aggregate.GroupTables;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
 import java.nio.ByteBuffer;
@@ -165,7 +166,8 @@ final class TaskOutput {
               eventTimesByView[index]));
       groupBytes += sections.getLast().getMaxEncodedBytes();
       if (own != null) {
-        deadLetterSections.add(own.encode(-viewId, recordCount, EventTimes.NONE));
+        deadLetterSections.add(
+            own.encode(OutputId.encodeDeadLetters(viewId), recordCount, EventTimes.NONE));
         byteCount += deadLetterSections.getLast().getMaxEncodedBytes();
       }
       if (groupBytes > limits.groupBytes() || groupBytes + byteCount > limits.partialBytes()) {

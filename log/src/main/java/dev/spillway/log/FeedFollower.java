@@ -23,6 +23,16 @@ import org.slf4j.LoggerFactory;
 /**
  * Applies the leader's feed to this node's copy of the {@link SequencerState}, tells the listeners,
  * and begins and ends this node's incarnation as the membership dictates. Main loop only.
+ *
+ * <p>The invariant is that the copy is always the result of a prefix of the log. An entry is
+ * applied only if it is the next one, and a gap is filled by a resend or a snapshot.
+ *
+ * <p>The node is <em>unregistered</em> while its incarnation is 0, and <em>registered</em> from the
+ * entry that gives its token a live incarnation. A fence or a snapshot makes it unregistered again,
+ * and fails what was pending. A completed drain makes it <em>removed</em>, which is final.
+ *
+ * <p>For example, a node is paused and the leader fences it. When it resumes, it applies the fence,
+ * tells its producers that their outcomes are unknown, and registers with a new token.
  */
 final class FeedFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);

@@ -42,6 +42,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Packs the batches of a few milliseconds into a chunk, has it replicated and sequenced, and gives
  * each batch its outcome. Only {@link #append} and the counter may be used off the main loop.
+ *
+ * <p>The invariant is that only the sequencer acknowledges a batch, after its chunk is durable. A
+ * batch is first <em>queued</em>, then <em>sealed</em> into a chunk, then <em>proposed</em> once
+ * that chunk is replicated, and last <em>sequenced</em>. A refused batch passes the same states
+ * without its bytes, so that the sequencer can still recognize the retry of a committed one.
+ *
+ * <p>For example, a producer times out and sends a committed batch again while the node is
+ * overloaded. Admission refuses it, but the sequencer finds the duplicate, and the producer gets
+ * its first offset.
  */
 final class InputAppender {
   private static final int TARGET_CHUNK_BYTES = 2 << 20;
@@ -144,9 +153,7 @@ final class InputAppender {
     indexRefusalReason = reason;
   }
 
-  /**
-   * While {@code isClosed}, rejects all batches, so that this node's last cover unit can finish.
-   */
+  /** While {@code isClosed}, rejects all batches, so that this node's last unit can finish. */
   void setClosedForDrain(boolean isClosed) {
     this.isClosed = isClosed;
   }

@@ -30,6 +30,14 @@ import java.util.function.Supplier;
 
 /**
  * Sends this node's heartbeats and proposals to the leader, and to everyone while it knows none.
+ *
+ * <p>The invariant is that each proposal takes effect at most once, and in the order of its {@link
+ * ProposalKind}. The sequencer applies only the next counter of a live incarnation, so a proposal
+ * can be sent again at any time. It stays in its {@link ProposalQueue} until the feed shows it as
+ * applied, or until the incarnation ends.
+ *
+ * <p>For example, the leader fails after it has committed proposal 7, but before this node has seen
+ * that. The node sends 7 and 8 to the new leader, and only 8 takes effect.
  */
 final class LeaderLink {
   /** A new leader announces itself, so a node need not give up on the old one quickly. */

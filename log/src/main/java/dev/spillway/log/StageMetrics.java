@@ -18,7 +18,7 @@ public final class StageMetrics {
     INPUT_COMMIT,
     /** From a window's end until this node applies the entry that closes it. */
     CLOSING_ENTRY,
-    /** From the closing entry until this node's cover units are computed. */
+    /** From the closing entry until this node's units are computed. */
     LAST_TASKS,
     /** From there until its contributions are encoded and sent. */
     SPLIT,

@@ -71,7 +71,7 @@ final class NodeSelector {
   }
 
   /** Notes that the current node has sent a message, and so has accepted the worker. */
-  synchronized void forgetFailures() {
+  synchronized void clearFailures() {
     failedNodes.clear();
   }
 

@@ -231,7 +231,7 @@ final class SharedWorker {
     }
     for (ByteBuffer bytes = socket.receive(); bytes != null; bytes = socket.receive()) {
       if (role == ExecutorRole.OWNED) {
-        selector.forgetFailures();
+        selector.clearFailures();
       }
       RouterMessage message = RouterMessage.decode(bytes);
       long arrivalNanos = System.nanoTime();

@@ -37,6 +37,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * An executor's side of one connection to a router. It has no thread, socket or clock of its own,
  * and computes each task inside {@link #onMessage}.
+ *
+ * <p>The session sends a {@code Hello}, and then answers each {@code LoadPlan} and {@code RunTask}
+ * in order. It keeps no result, so the router may repeat any task on another executor. It is
+ * <em>finished</em> after a {@code Retire} or a crash of user code, and <em>closed</em> once the
+ * connection ends. In both states it ignores further messages.
+ *
+ * <p>For example, a UDF throws an Error in a task. The session sends {@code TaskFailed} and
+ * finishes, because the process may no longer be consistent.
  */
 public final class WorkerSession implements ConnectionListener {
   private static final int PLAN_TIMEOUT_MILLIS = 10_000;

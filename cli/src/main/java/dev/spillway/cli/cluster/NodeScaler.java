@@ -29,7 +29,7 @@ public final class NodeScaler {
   private static final long DOWN_TIMEOUT_MILLIS = 60_000;
 
   /** The burst is over below this share of its highest rate. */
-  private static final double CALM_RATE_SHARE = 0.5;
+  private static final double LOW_LOAD_RATE_SHARE = 0.5;
 
   /**
    * One sample of the cluster's status.
@@ -78,7 +78,7 @@ public final class NodeScaler {
   private final Map<Integer, Long> downMillisByNodeId = new HashMap<>();
   private @Nullable Load previous;
   private long overloadMillis;
-  private long calmMillis;
+  private long lowLoadMillis;
 
   /** Events per second, or 0 outside a burst. */
   private double peakRate;
@@ -114,9 +114,9 @@ public final class NodeScaler {
       peakRate = Math.max(peakRate, rate);
       IntStream.range(nodeCount, maxNodeCount).forEach(this::orderNode);
     }
-    boolean isCalm = !isOverloaded && (peakRate == 0 || rate < CALM_RATE_SHARE * peakRate);
-    calmMillis = isCalm ? calmMillis + elapsedMillis : 0;
-    if (isCalm && calmMillis >= idleMillis) {
+    boolean isLowLoad = !isOverloaded && (peakRate == 0 || rate < LOW_LOAD_RATE_SHARE * peakRate);
+    lowLoadMillis = isLowLoad ? lowLoadMillis + elapsedMillis : 0;
+    if (isLowLoad && lowLoadMillis >= idleMillis) {
       peakRate = 0;
       provisioner.getNodeIds().stream()
           .filter(load.liveNodeIds::contains)

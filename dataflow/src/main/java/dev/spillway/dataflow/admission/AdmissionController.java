@@ -33,7 +33,17 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only. */
+/**
+ * Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only.
+ *
+ * <p>Most limits are evaluated in {@link #update}, and their refusals hold until the next sample.
+ * Only the backlog is checked for each batch, because one sample's worth of input can exceed its
+ * limit. A cluster-wide refusal in another node's report also applies here.
+ *
+ * <p>For example, the owner of a key group reports a cluster-wide refusal for the table {@code
+ * orders}. All nodes refuse that table from their next sample until the report changes, and go on
+ * admitting the others.
+ */
 public final class AdmissionController implements Admission {
   /** Sustained overload refuses in short spells, and status is sampled once a second. */
   private static final long REFUSAL_REPORT_MILLIS = 2_000;

@@ -40,10 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/**
- * Runs one scan of a cover unit or shard: feeds the router, combines its partials, splits the
- * table.
- */
+/** Runs one scan of a unit or shard: feeds the router, combines its partials, splits the table. */
 final class UnitJob implements JobListener {
   private static final int FLUSHES_PER_KEY_LIMIT = 4;
   private static final long SPLIT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

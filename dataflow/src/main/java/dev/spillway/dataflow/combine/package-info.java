@@ -1,2 +1,2 @@
-/** Folds the partials of a cover unit or shard, and splits them into contributions. */
+/** Folds the partials of a unit or shard, and splits them into contributions. */
 package dev.spillway.dataflow.combine;

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 /** What a contribution was computed from. Equal sources give equivalent contributions. */
 public sealed interface Source {
   /**
-   * A cover unit as its own node computes it, or one shard of it, which any node can compute.
+   * A unit as its own node computes it, or one shard of it, which any node can compute.
    *
    * @param shard from 0, or {@link #WHOLE}
    */

@@ -33,7 +33,7 @@ public final class SpillArea {
   }
 
   /** Deletes the files of an earlier process. Call it before the first {@link #createFile}. */
-  public void deleteLeftoverFiles() {
+  public void deleteStaleFiles() {
     try {
       for (String name : disk.listFiles()) {
         disk.delete(name);

@@ -30,6 +30,14 @@ import java.util.List;
  * One node's merge of one {@link MergeTarget}. It takes contributions and panes as they arrive and,
  * once they cover the closed interval exactly, commits the result or forwards its output to the
  * next stage.
+ *
+ * <p>The invariant is that each source of the interval is in the table exactly once when the merge
+ * reaches {@link Phase#FINISHED}. The sequencer's state says which sources exist, so a lost message
+ * delays the result, and a repeated one is ignored.
+ *
+ * <p>For example, a window has units of three nodes, and two contributions have arrived when it
+ * closes. The merge requests the third once it is overdue, finishes when it arrives, and ignores a
+ * later copy of it.
  */
 final class GroupMerge {
   /**
@@ -53,14 +61,24 @@ final class GroupMerge {
   private long closedAtMillis;
   private long emptyResultMillis = Long.MAX_VALUE;
   private boolean isClosed;
-  private boolean isFinished;
-  private boolean isSuspended;
+  private Phase phase = Phase.COLLECTING;
 
   /**
    * The pinned memory of the largest table that was discarded. It counts until the merge is
    * finished.
    */
   private long discardedBytes;
+
+  private enum Phase {
+    /** The table takes contributions, whether or not the interval is closed. */
+    COLLECTING,
+
+    /** The table is discarded to free memory. {@link #resume} requests its input again. */
+    SUSPENDED,
+
+    /** The table covers the interval, and is being committed or forwarded. This is final. */
+    FINISHED
+  }
 
   record Dependencies(
       NodeContext context,
@@ -139,7 +157,7 @@ final class GroupMerge {
    * @param isPushExpected whether the senders of the new sources will push them unasked
    */
   void applyState(boolean isPushExpected) {
-    if (isFinished || isSuspended) {
+    if (phase != Phase.COLLECTING) {
       return;
     }
     if (!isClosed && interval.isClosed(context.getState().getTimeMillis())) {
@@ -236,8 +254,7 @@ final class GroupMerge {
 
   /** Returns whether {@link #poll} may have something to do before the next entry. */
   boolean isWaiting() {
-    return !isFinished
-        && !isSuspended
+    return phase == Phase.COLLECTING
         && (isClosed
             || !input.sources.getGaps().isEmpty()
             || !input.blocks.isFinished()
@@ -255,8 +272,8 @@ final class GroupMerge {
    * {@link #resume}. The merge of a step is empty until it is complete, and so goes on.
    */
   void suspend() {
-    if (!isSuspended && !isFinished && !table.isSpilled() && !readsState(stage)) {
-      isSuspended = true;
+    if (phase == Phase.COLLECTING && !table.isSpilled() && !readsState(stage)) {
+      phase = Phase.SUSPENDED;
       context.metrics().suspendedMerges.inc();
       discardedBytes = getPinnedBytes();
       discardInput();
@@ -270,8 +287,8 @@ final class GroupMerge {
   }
 
   void resume() {
-    if (isSuspended) {
-      isSuspended = false;
+    if (phase == Phase.SUSPENDED) {
+      phase = Phase.COLLECTING;
       applyState(false);
     }
   }
@@ -292,7 +309,7 @@ final class GroupMerge {
   }
 
   boolean isFinished() {
-    return isFinished;
+    return phase == Phase.FINISHED;
   }
 
   boolean isHedge() {
@@ -327,7 +344,7 @@ final class GroupMerge {
   /** Returns the memory that this merge needs, and that the pool cannot reclaim. */
   long getPinnedBytes() {
     long byteCount = table.getPinnedBytes() + input.sources.getStagedBytes();
-    return isFinished ? byteCount : Math.max(byteCount, discardedBytes);
+    return isFinished() ? byteCount : Math.max(byteCount, discardedBytes);
   }
 
   /** Adds the keys and the waiting rows. The table's memory is in the pool. */
@@ -346,7 +363,7 @@ final class GroupMerge {
   }
 
   private void finishIfCovered() {
-    if (isFinished
+    if (isFinished()
         || !isClosed
         || !input.sources.getGaps().isEmpty()
         || !input.blocks.isFinished()
@@ -354,7 +371,7 @@ final class GroupMerge {
         || !isResultNeeded()) {
       return;
     }
-    isFinished = true;
+    phase = Phase.FINISHED;
     switch (stage.getDefinition()) {
       case Stage.Committing committing -> {
         int partitionCount =

@@ -176,7 +176,7 @@ final class MergeTable {
   }
 
   void add(ByteBuffer rows, boolean isUrgent) {
-    noteRowSize(rows);
+    recordRowSize(rows);
     work.submitRows(rows, isUrgent, this::merge);
   }
 
@@ -185,7 +185,7 @@ final class MergeTable {
    * start, so only this merge stops.
    */
   void addPane(ByteBuffer chunk) {
-    noteRowSize(chunk);
+    recordRowSize(chunk);
     work.submitRows(
         chunk,
         false,
@@ -213,7 +213,7 @@ final class MergeTable {
 
   /** As {@link #add}, for a task that runs on the table's thread while it has no other work. */
   void addOnThread(ByteBuffer rows) {
-    noteRowSize(rows);
+    recordRowSize(rows);
     merge(rows);
   }
 
@@ -355,7 +355,7 @@ final class MergeTable {
   }
 
   /** No group is larger than the rows that hold it, and only strings make it large. */
-  private void noteRowSize(ByteBuffer rows) {
+  private void recordRowSize(ByteBuffer rows) {
     if (!mayHaveLargeGroup && rows.remaining() > MergeSpill.MAX_SMALL_GROUP_BYTES) {
       mayHaveLargeGroup =
           definition.findView().stream()

@@ -41,7 +41,7 @@ final class ResultSender {
   private static final int MAX_PENDING_SMALL_CHUNK_COUNT = 512;
 
   /** A sender that is ahead counts as stalled if it stages no chunk for this long. */
-  private static final long RIVAL_TIMEOUT_NANOS = 300_000_000;
+  private static final long OTHER_SENDER_TIMEOUT_NANOS = 300_000_000;
 
   private static final Comparator<Transfer> OLDEST_FIRST =
       Comparator.comparingLong(transfer -> transfer.result.stage.getInterval().endMillis());
@@ -50,7 +50,7 @@ final class ResultSender {
     final Result result;
 
     /** The chunks of the sender that is ahead, when this one last waited for it. */
-    int rivalChunkCount;
+    int otherSenderChunkCount;
 
     Transfer(Result result) {
       this.result = result;
@@ -179,13 +179,15 @@ final class ResultSender {
     if (stage == null || context.computeQueue().isClosed()) {
       return;
     }
-    int rivalCount =
+    int otherSenderCount =
         stage
             .getInterval()
             .countChunksOfOtherSenders(stage.getResultGroup(target.group()), context.incarnation());
-    if (rivalCount >= sentCount && rivalCount != transfer.rivalChunkCount) {
-      transfer.rivalChunkCount = rivalCount;
-      context.mainLoop().schedule(RIVAL_TIMEOUT_NANOS, () -> sendUnlessBehind(transfer, sentCount));
+    if (otherSenderCount >= sentCount && otherSenderCount != transfer.otherSenderChunkCount) {
+      transfer.otherSenderChunkCount = otherSenderCount;
+      context
+          .mainLoop()
+          .schedule(OTHER_SENDER_TIMEOUT_NANOS, () -> sendUnlessBehind(transfer, sentCount));
     } else {
       enqueue(transfer);
     }

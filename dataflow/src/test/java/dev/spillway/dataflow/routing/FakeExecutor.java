@@ -202,7 +202,7 @@ final class FakeExecutor implements Connection {
       var poison = fixture.poisonByOffset.subMap(offset, offset + range.recordCount());
       if (range.poisonReasons() == null
           && !poison.isEmpty()
-          && !(isResident && fixture.areResidentsImmune)) {
+          && !(isResident && fixture.areResidentsExemptFromFaults)) {
         fail(task, poison.values().iterator().next());
         return;
       }

@@ -157,7 +157,7 @@ class PoisonTest {
     fixture.enterBurst();
     int offset = fixture.coveredOffsets.length() + RouterFixture.PEAK_RATE;
     fixture.poisonByOffset.put((long) offset, FakeExecutor.Poison.OUT_OF_MEMORY);
-    fixture.areResidentsImmune = true;
+    fixture.areResidentsExemptFromFaults = true;
     List<FakeExecutor> residents =
         fixture.getExecutors().stream().filter(executor -> executor.isResident).toList();
 

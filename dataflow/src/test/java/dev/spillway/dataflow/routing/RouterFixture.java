@@ -65,7 +65,7 @@ final class RouterFixture implements ResidentControl {
   boolean canAcceptPartials = true;
   boolean isWarmUpFatal;
   boolean isUdfWarmUpFatal;
-  boolean areResidentsImmune;
+  boolean areResidentsExemptFromFaults;
   int poisonViewId;
 
   /** The number of tables whose UDFs fit the heap of an executor. */

@@ -76,9 +76,10 @@ final class Decompressor {
   /** Streaming producers omit the content size, so the capacity is guessed, then quadrupled. */
   private static void decompressZstd(ByteBuffer input, ByteArena output, int maxBytes) {
     int offset = input.arrayOffset() + input.position();
-    long guess = Math.max(MIN_RESERVED_BYTES + 12L * input.remaining(), output.getFreeBytes());
+    long estimatedBytes =
+        Math.max(MIN_RESERVED_BYTES + 12L * input.remaining(), output.getFreeBytes());
     while (true) {
-      int capacity = (int) Math.min(guess, maxBytes);
+      int capacity = (int) Math.min(estimatedBytes, maxBytes);
       byte[] array = output.reserve(capacity);
       try {
         int byteCount =
@@ -93,7 +94,7 @@ final class Decompressor {
           throw createCorruptionException("zstd");
         }
         checkSize(capacity + 1L, maxBytes);
-        guess = 4L * capacity;
+        estimatedBytes = 4L * capacity;
       }
     }
   }

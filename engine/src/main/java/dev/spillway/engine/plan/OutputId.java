@@ -18,10 +18,23 @@ public sealed interface OutputId {
 
   /** Returns the number that stands for this output in partials and in all stored formats. */
   default int encode() {
-    return this instanceof DeadLetters ? -definitionId() : definitionId();
+    return this instanceof DeadLetters ? encodeDeadLetters(definitionId()) : definitionId();
+  }
+
+  /** Returns the encoded id of the dead letters of a table or view. */
+  static int encodeDeadLetters(int definitionId) {
+    return -definitionId;
+  }
+
+  static boolean isDeadLetters(int encodedId) {
+    return encodedId < 0;
+  }
+
+  static boolean isRows(int encodedId) {
+    return encodedId > 0;
   }
 
   static OutputId decode(int encodedId) {
-    return encodedId < 0 ? new DeadLetters(-encodedId) : new Rows(encodedId);
+    return isDeadLetters(encodedId) ? new DeadLetters(-encodedId) : new Rows(encodedId);
   }
 }

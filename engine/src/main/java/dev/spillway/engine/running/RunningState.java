@@ -201,7 +201,7 @@ public final class RunningState implements AutoCloseable {
     shrinkShards(
         targetBytes,
         shard -> {
-          if (shard.isWorthEvicting()) {
+          if (shard.shouldEvict()) {
             shard.evict(store);
           }
         });

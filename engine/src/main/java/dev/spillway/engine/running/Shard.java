@@ -273,7 +273,7 @@ final class Shard {
       loadTable();
     }
     finishStep(input, inputGroups, output);
-    if (hadColdGroups && !trySpillColdGroups(output.classifier(), store) && isWorthEvicting()) {
+    if (hadColdGroups && !trySpillColdGroups(output.classifier(), store) && shouldEvict()) {
       evict(store);
     }
   }
@@ -351,7 +351,7 @@ final class Shard {
   }
 
   /** Returns whether {@link #evict} frees enough to justify what each later step would read. */
-  boolean isWorthEvicting() {
+  boolean shouldEvict() {
     if (table == null) {
       return true;
     }

@@ -28,8 +28,8 @@ public final class BatchFuzzTarget {
   /** Returns the reason for the rejection, or an empty string. */
   static String checkPayload(int codec, int declaredCount, byte[] payload) {
     ByteBuffer batch = createBatch(codec, payload);
-    String verdict = readVerdict(batch, declaredCount, 0);
-    assertThat(readVerdict(batch, declaredCount, declaredCount / 2)).isEqualTo(verdict);
+    String verdict = readOutcome(batch, declaredCount, 0);
+    assertThat(readOutcome(batch, declaredCount, declaredCount / 2)).isEqualTo(verdict);
     return verdict;
   }
 
@@ -42,7 +42,7 @@ public final class BatchFuzzTarget {
     return batch.putInt(BatchFormat.CHECKSUM, BatchFormat.computeChecksum(batch));
   }
 
-  private static String readVerdict(ByteBuffer batch, int declaredCount, int firstRecord) {
+  private static String readOutcome(ByteBuffer batch, int declaredCount, int firstRecord) {
     long maxBytes = DecompressedSize.readFormatBound(batch);
     int start = firstRecord % 7;
     ARENA.reserve(start);

@@ -195,7 +195,7 @@ public final class ChunkRepair {
   }
 
   private void checkById(long chunkId) {
-    state.get().getChunks().find(chunkId).ifPresentOrElse(this::check, () -> forget(chunkId));
+    state.get().getChunks().find(chunkId).ifPresentOrElse(this::check, () -> removeChunk(chunkId));
   }
 
   private void checkUnlessQueued(ChunkDescriptor chunk) {
@@ -221,7 +221,7 @@ public final class ChunkRepair {
       if (awaitsOtherCopies(chunk)) {
         checkAgainLater(chunkId);
       } else {
-        forget(chunkId);
+        removeChunk(chunkId);
       }
     }
     if (isMissing || isListOutdated(chunk)) {
@@ -229,10 +229,10 @@ public final class ChunkRepair {
     }
   }
 
-  private void forget(long chunkId) {
+  private void removeChunk(long chunkId) {
     missing.remove(chunkId);
     unrestored.remove(chunkId);
-    confirmations.forget(chunkId);
+    confirmations.removeChunk(chunkId);
   }
 
   private boolean isMissing(ChunkDescriptor chunk) {
@@ -272,7 +272,7 @@ public final class ChunkRepair {
     @Override
     public void onDeleted(ChunkDescriptor chunk) {
       changedChunks.remove(chunk.chunkId());
-      forget(chunk.chunkId());
+      removeChunk(chunk.chunkId());
       store.releaseResult(chunk.chunkId(), chunk.checksum());
     }
 
@@ -290,7 +290,7 @@ public final class ChunkRepair {
       }
       boolean isListed = chunk.replicas().contains(localId);
       if (isListed) {
-        forget(chunkId);
+        removeChunk(chunkId);
       }
       if (!isListed || !wasMissing || isUnavailable(chunk)) {
         submitter.accept(new Command.AddReplica(chunkId, localId));

@@ -55,7 +55,7 @@ public final class CopyConfirmations {
     requestsByNodeId.clear();
   }
 
-  void forget(long chunkId) {
+  void removeChunk(long chunkId) {
     confirmedNodeIdsByChunk.remove(chunkId);
   }
 

@@ -75,7 +75,7 @@ final class OutputLifecycle {
       long nowMillis,
       int entryVersion,
       StateListener listener) {
-    catalog.tables().forEach(this::forgetEventTimes);
+    catalog.tables().forEach(this::invalidateEventTimes);
     outputs.setCatalog(catalog);
     for (TableDefinition table : catalog.tables()) {
       if (outputs.tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount()))
@@ -152,7 +152,7 @@ final class OutputLifecycle {
   }
 
   /** The input before a new or changed WATERMARK column can have any time that was accepted. */
-  private void forgetEventTimes(TableDefinition next) {
+  private void invalidateEventTimes(TableDefinition next) {
     TableInput input = outputs.tables.get(next.id());
     boolean keepsTime =
         outputs

@@ -215,8 +215,8 @@ public final class SequencerState {
   }
 
   /**
-   * Returns whether a draining node holds no replica, no unfinished cover unit, and no running
-   * state that no other node has loaded.
+   * Returns whether a draining node holds no replica, no unfinished unit, and no running state that
+   * no other node has loaded.
    */
   public boolean isRemovable(Member member) {
     return member.isDraining()

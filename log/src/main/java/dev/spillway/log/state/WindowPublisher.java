@@ -79,7 +79,7 @@ final class WindowPublisher {
     }
     for (EventSteps steps : outputs.getEventSteps()) {
       if (steps.findCheckMillis().isPresent()
-          && outputs.planStart(steps.getTableId(), nowMillis).trySettle(steps)) {
+          && outputs.planStart(steps.getTableId(), nowMillis).tryResolveStart(steps)) {
         outputs.indexViews();
       }
       steps.seal(outputs.findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);

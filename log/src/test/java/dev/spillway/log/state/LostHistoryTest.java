@@ -133,7 +133,7 @@ class LostHistoryTest {
   }
 
   @Test
-  void aViewCreatedAfterTheRestoreRefusesThePositionsOfALostNamesake() {
+  void aViewCreatedAfterTheRestoreRefusesThePositionsOfALostViewOfItsName() {
     resumeAfter(DAY_MILLIS);
 
     fixture.setViews(createView(VIEW_ID, 1000), createView(6, 1000));
@@ -149,7 +149,7 @@ class LostHistoryTest {
 
     for (int successorId : List.of(6, 7)) {
       fixture.setViews();
-      fixture.setViews(createNamesake(successorId));
+      fixture.setViews(createViewWithSameName(successorId));
 
       assertThat(List.of(9L, 10L, 11L, getLostHistory().minOffset()))
           .map(offset -> fixture.state.getWindows().isLostInDroppedView(successorId, 0, offset))
@@ -202,7 +202,7 @@ class LostHistoryTest {
         .containsOnly(3 * fixture.state.getChunks().stream().count() / 5);
   }
 
-  private static ViewDefinition createNamesake(int viewId) {
+  private static ViewDefinition createViewWithSameName(int viewId) {
     return createView(viewId, "view" + VIEW_ID, SequencerFixture.TABLE_ID, 1000);
   }
 

@@ -24,7 +24,7 @@ enum PlantedBug {
   /** The sequencer forgets which batches it has stored. */
   NO_DEDUPLICATION(
       "log.state.producer.ProducerHistory",
-      "judge",
+      "classifyBatch",
       prepend(code -> code.aconst_null().areturn()),
       "SingleCommit: .* committed twice"),
 

@@ -36,7 +36,7 @@ class JoinIT {
                 .formatted(INSTALLATION.libraryDirectory(), INSTALLATION.home(), directory));
     // A file in the place of its directory keeps the node from storing any mirror.
     Path cacheDirectory = Files.createDirectory(directory.resolve("cache"));
-    Path obstacle = Files.createFile(cacheDirectory.resolve("mirrors"));
+    Path blockingFile = Files.createFile(cacheDirectory.resolve("mirrors"));
     LoadSpec spec =
         LoadSpec.of(Workload.SELLERS, 1, RateProfile.constant(3_000, 300))
             .withEvents(new EventSettings(EventSettings.Keys.SKEWED, 20_000, 0, 0));
@@ -60,7 +60,7 @@ class JoinIT {
           .containsOnly("category_stats", "blocked_purchases");
       assertThat(status.path("waiting_views").toString()).contains("cannot store", "products");
 
-      Files.delete(obstacle);
+      Files.delete(blockingFile);
       cluster.awaitStatus(json -> json.path("waiting_views").isEmpty());
       double cpuSeconds = WorkerPlatformIT.readWorkerCpuSeconds(cluster);
       await("tasks on the worker")

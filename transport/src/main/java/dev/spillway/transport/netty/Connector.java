@@ -85,13 +85,13 @@ final class Connector {
   void probe(EventLoop loop, Address address, Runnable onRefused) {
     ChannelHandler handler =
         new SimpleChannelInboundHandler<Object>() {
-          private boolean hasStayedOpen;
+          private boolean hasProbeTimedOut;
 
           @Override
           public void channelActive(ChannelHandlerContext context) {
             Runnable close =
                 () -> {
-                  hasStayedOpen = true;
+                  hasProbeTimedOut = true;
                   FrameHandler.closeChannel(context.channel());
                 };
             var _ = loop.schedule(close, PROBE_MILLIS, TimeUnit.MILLISECONDS);
@@ -107,7 +107,7 @@ final class Connector {
 
           @Override
           public void channelInactive(ChannelHandlerContext context) {
-            if (!hasStayedOpen && !loop.isShuttingDown()) {
+            if (!hasProbeTimedOut && !loop.isShuttingDown()) {
               onRefused.run();
             }
           }

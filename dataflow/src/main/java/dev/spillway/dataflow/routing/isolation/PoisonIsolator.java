@@ -12,6 +12,7 @@ import dev.spillway.dataflow.routing.task.RoutedPlan;
 import dev.spillway.dataflow.routing.task.RouterEnvironment;
 import dev.spillway.dataflow.routing.task.Task;
 import dev.spillway.engine.TaskLimits;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.Stall;
 import dev.spillway.worker.protocol.ExitCodes;
@@ -239,7 +240,10 @@ public final class PoisonIsolator {
   }
 
   private static List<Integer> listMarkedIds(Attempt attempt) {
-    int outputId = attempt.viewId == 0 ? -attempt.task.tracker.plan.getTableId() : attempt.viewId;
+    int outputId =
+        attempt.viewId == 0
+            ? OutputId.encodeDeadLetters(attempt.task.tracker.plan.getTableId())
+            : attempt.viewId;
     return attempt.callId == 0 ? List.of(outputId) : List.of(outputId, attempt.callId);
   }
 

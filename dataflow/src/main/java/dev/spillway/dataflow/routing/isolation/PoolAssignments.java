@@ -80,14 +80,14 @@ public final class PoolAssignments {
     if (isAssigned && !demandNanosByPool.containsKey(executor.udfPool)) {
       executor.isRetiring = !demandNanosByPool.isEmpty();
     } else if (demandNanosByPool.size() > 1) {
-      UdfPool neediest =
+      UdfPool highestDemandPool =
           Collections.max(
               demandNanosByPool.keySet(),
               Comparator.comparingDouble(pool -> computeDemandPerExecutor(pool, 1)));
-      double neededNanos = computeDemandPerExecutor(neediest, 1);
+      double neededNanos = computeDemandPerExecutor(highestDemandPool, 1);
       if (!isAssigned && neededNanos > 0) {
-        executor.udfPool = neediest;
-        executorCountsByPool.merge(neediest, 1, Integer::sum);
+        executor.udfPool = highestDemandPool;
+        executorCountsByPool.merge(highestDemandPool, 1, Integer::sum);
       } else if (neededNanos > MIN_REPLACEMENT_DEMAND_NANOS
           && neededNanos > IMBALANCE_FACTOR * computeDemandPerExecutor(executor.udfPool, 0)) {
         executor.isRetiring = true;

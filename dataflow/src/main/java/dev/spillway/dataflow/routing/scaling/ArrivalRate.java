@@ -124,15 +124,15 @@ public final class ArrivalRate {
 
   private void addSample(double recordCount) {
     double expectedCount = baseline * SAMPLE_SECONDS;
-    double repaidCount = Math.clamp(recordCount - expectedCount, 0, deficit);
+    double compensatedCount = Math.clamp(recordCount - expectedCount, 0, deficit);
     if (recordCount < STALL_SHARE * expectedCount) {
       deficit += STALL_MARGIN * expectedCount - recordCount;
     } else {
-      deficit = (deficit - repaidCount) * DEFICIT_DECAY;
+      deficit = (deficit - compensatedCount) * DEFICIT_DECAY;
     }
-    fillStalledSamples(repaidCount, expectedCount);
+    fillStalledSamples(compensatedCount, expectedCount);
     newestIndex = (newestIndex + 1) % SAMPLE_COUNT;
-    recordCounts[newestIndex] = recordCount - repaidCount;
+    recordCounts[newestIndex] = recordCount - compensatedCount;
     if (--samplesUntilBaseline <= 0) {
       samplesUntilBaseline = SAMPLES_PER_BUCKET;
       updateBaseline();
@@ -140,11 +140,11 @@ public final class ArrivalRate {
   }
 
   /**
-   * Counts {@code repaidCount} records in the latest samples that a stall has left empty. Without
-   * that, input that always arrives in pulses would be measured as a fraction of its rate.
+   * Counts {@code compensatedCount} records in the latest samples that a stall has left empty.
+   * Without that, input that always arrives in pulses would be measured as a fraction of its rate.
    */
-  private void fillStalledSamples(double repaidCount, double expectedCount) {
-    double remainingCount = repaidCount;
+  private void fillStalledSamples(double compensatedCount, double expectedCount) {
+    double remainingCount = compensatedCount;
     for (int age = 0; age < SAMPLE_COUNT && remainingCount > 0; age++) {
       int index = Math.floorMod(newestIndex - age, SAMPLE_COUNT);
       if (recordCounts[index] < STALL_SHARE * expectedCount) {

@@ -54,10 +54,10 @@ public final class MergedRegisters extends Registers {
       if (index < getUsedCount()) {
         System.arraycopy(entries, index, entries, index + 1, getUsedCount() - index);
       }
-      noteRankChange(0, getEntryRank(entry));
+      recordRankChange(0, getEntryRank(entry));
       entries[index] = entry;
     } else if (entry > entries[index]) {
-      noteRankChange(getEntryRank(entries[index]), getEntryRank(entry));
+      recordRankChange(getEntryRank(entries[index]), getEntryRank(entry));
       entries[index] = entry;
     }
     return index + 1;
@@ -83,7 +83,7 @@ public final class MergedRegisters extends Registers {
     for (int index = 0; index < count; index++) {
       int register = getEntryRegister(added[index]);
       int rank = Math.max(ranks[register], getEntryRank(added[index]));
-      noteRankChange(ranks[register], rank);
+      recordRankChange(ranks[register], rank);
       ranks[register] = (byte) rank;
     }
   }

@@ -53,7 +53,7 @@ public abstract sealed class Registers permits MergedRegisters, SlidingRegisters
   }
 
   /** Must be called for each change of a register's rank. */
-  final void noteRankChange(int oldRank, int newRank) {
+  final void recordRankChange(int oldRank, int newRank) {
     usedCount += Integer.signum(newRank) - Integer.signum(oldRank);
     inverseSum += getInverse(newRank) - getInverse(oldRank);
   }

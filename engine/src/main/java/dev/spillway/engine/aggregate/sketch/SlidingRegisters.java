@@ -92,7 +92,7 @@ public final class SlidingRegisters extends Registers {
   }
 
   private void setRank(int register, int oldRank, int newRank) {
-    noteRankChange(oldRank, newRank);
+    recordRankChange(oldRank, newRank);
     if (ranks.length > 0) {
       ranks[register] = (byte) newRank;
     }

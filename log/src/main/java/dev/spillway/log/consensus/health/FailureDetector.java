@@ -91,7 +91,7 @@ public final class FailureDetector {
   }
 
   /** Gives up the leader until its next request. Returns false if that had been done already. */
-  public boolean distrustLeader() {
+  public boolean suspectLeader() {
     boolean wasTrusted = isLeaderTrusted;
     isLeaderTrusted = false;
     if (wasTrusted) {

@@ -110,7 +110,7 @@ public final class NodeSession {
   }
 
   /** Accepts again what was queued but did not reach the Raft log. */
-  public void forgetQueued() {
+  public void clearQueuedIds() {
     Arrays.fill(queuedIds, 0);
   }
 }

@@ -151,14 +151,14 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
 
   /** Returns whether the nodes with {@code repliedIds} can be trusted to be the whole cluster. */
   public boolean isWholeCluster(Set<Integer> repliedIds, boolean isCreation) {
-    Predicate<Contact> isObstacle =
+    Predicate<Contact> isConflicting =
         contact ->
             contact.belongsTo(network.getIdentity())
                 ? contact.hasLeader() || !repliedIds.contains(contact.nodeId())
                 : isDisplacedBy(contact) || (isCreation && isForeign(contact));
     return discovery.getListeningMillis() >= DISCOVERY_DELAY_MILLIS
         && (isCreation ? initializer.isCreationAllowed() : growth.findWaitReason().isEmpty())
-        && !hasContact(isObstacle);
+        && !hasContact(isConflicting);
   }
 
   /** Returns whether this node, as the leader, may register the node with {@code nodeId}. */
@@ -268,7 +268,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
   @Override
   public void onContact(Contact contact, boolean isNew) {
     initializer.recordContact(contact);
-    if (!network.isBound() && knowsLaterMembers(contact)) {
+    if (!network.isBound() && hasLaterMembership(contact)) {
       abandonLog(contact + " has joined the cluster since node.data-dir was last used");
     } else if (recovery.isRequested()
         && isSuccessor(contact)
@@ -332,7 +332,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
   }
 
   /** Returns whether {@code contact} proves that this sole member has a disk from before growth. */
-  private boolean knowsLaterMembers(Contact contact) {
+  private boolean hasLaterMembership(Contact contact) {
     return contact.belongsTo(network.getIdentity())
         && network.isLaterHistory(contact.nodeId(), contact.memberEpoch());
   }
@@ -356,14 +356,15 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
             && isForeign(contact)
             && contact.announcement().isReceiverMember()
             && !network.getIdentity().isSuccessorOf(contact.getIdentity());
-    return isAddressClaimed || isRunningPredecessor(contact) || knowsLaterMembers(contact);
+    return isAddressClaimed || isRunningPredecessor(contact) || hasLaterMembership(contact);
   }
 
   private Optional<String> findConflict() {
     Optional<String> contactConflict =
         discovery.getContacts().stream()
             .filter(
-                contact -> isForeign(contact) || knowsLaterMembers(contact) || isRefusedBy(contact))
+                contact ->
+                    isForeign(contact) || hasLaterMembership(contact) || isRefusedBy(contact))
             .max(Comparator.comparing(this::isDisplacedBy).thenComparing(this::isSuccessor))
             .map(this::describeConflict);
     if (contactConflict.isPresent() || network.isBound()) {
@@ -396,7 +397,7 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
 
   private String describeConflict(Contact contact) {
     ClusterIdentity own = network.getIdentity();
-    if (knowsLaterMembers(contact)) {
+    if (hasLaterMembership(contact)) {
       return "this node does not serve, because it has resumed alone from a node.data-dir that is older than %s; restart it to rejoin %s, without the events that it has accepted alone"
           .formatted(contact, own);
     }

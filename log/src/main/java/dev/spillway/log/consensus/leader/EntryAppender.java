@@ -288,7 +288,7 @@ final class EntryAppender {
       hasUrgentProposal = false;
       lastTimeMillis = 0;
       round.close();
-      sessions.getAll().forEach(NodeSession::forgetQueued);
+      sessions.getAll().forEach(NodeSession::clearQueuedIds);
       earliestAppendNanos = environment.clock().getMonotonicNanos() + RETRY_NANOS;
     }
     advanceHandover();

@@ -94,7 +94,7 @@ public final class SequencerLeader {
   public void start(List<EarlyHeartbeats.Received> earlyHeartbeats) {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
     replica.getStateMachine().setOnApplied(this::onApplied);
-    learnAddresses();
+    updatePeerAddresses();
     replica.getElections().getDetector().transferSilence(sessions);
     replica
         .getState()
@@ -210,12 +210,12 @@ public final class SequencerLeader {
 
   private void onApplied() {
     if (replica.isLeader(term)) {
-      learnAddresses();
+      updatePeerAddresses();
       feed.sendLatestEntry();
     }
   }
 
-  private void learnAddresses() {
+  private void updatePeerAddresses() {
     Membership membership = replica.getState().getMembership();
     if (membership.getEpoch() != knownEpoch) {
       knownEpoch = membership.getEpoch();

@@ -337,7 +337,7 @@ final class VoterManager {
     }
     // Failed voters leave first, so a draining one stays until a running node replaces it.
     List<Integer> fitNodeIds = listFitVoterNodeIds();
-    Comparator<VoterId> unfitness =
+    Comparator<VoterId> bestFirst =
         Comparator.comparing((VoterId id) -> isSilent(id))
             .thenComparing(id -> hasDiskFailure(id.nodeId()))
             .thenComparing(id -> isDraining(id.nodeId()))
@@ -347,12 +347,12 @@ final class VoterManager {
                         ? getPlacement().countInZone(id.nodeId(), fitNodeIds)
                         : 0)
             .thenComparing(id -> !isOwn(id));
-    VoterId worst = Collections.max(voters, unfitness);
+    VoterId worst = Collections.max(voters, bestFirst);
     if (!isRemovalSafe(worst)) {
       return true;
     }
     if (isOwn(worst)) {
-      track(raft.transferLeadership(Collections.min(voters, unfitness)));
+      track(raft.transferLeadership(Collections.min(voters, bestFirst)));
     } else {
       change(worst, MembershipChangeMode.REMOVE_MEMBER);
     }

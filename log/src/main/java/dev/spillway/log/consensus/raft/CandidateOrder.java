@@ -30,7 +30,7 @@ final class CandidateOrder {
   private final Map<Integer, Arrival> arrivals = new TreeMap<>();
   private final Map<Integer, VoteResponse> voteResponses = new TreeMap<>();
   private long campaignEndMillis = Long.MIN_VALUE;
-  private long abstentionEndMillis = Long.MIN_VALUE;
+  private long voteBackoffEndMillis = Long.MIN_VALUE;
 
   CandidateOrder(Clock clock, long yieldMillis) {
     this.clock = clock;
@@ -48,7 +48,7 @@ final class CandidateOrder {
 
   /** Notes that this voter has voted for another, which needs time to announce its leadership. */
   void recordVote() {
-    abstentionEndMillis = clock.getMonotonicMillis() + yieldMillis;
+    voteBackoffEndMillis = clock.getMonotonicMillis() + yieldMillis;
   }
 
   /**
@@ -74,7 +74,7 @@ final class CandidateOrder {
   boolean isYielding(int ownNodeId, LogPosition ownPosition) {
     long nowMillis = clock.getMonotonicMillis();
     Candidate own = new Candidate(ownNodeId, ownPosition);
-    return nowMillis < abstentionEndMillis
+    return nowMillis < voteBackoffEndMillis
         || (nowMillis < campaignEndMillis
             && listRequests().stream()
                 .map(request -> new Candidate(getSenderId(request), LogPosition.of(request)))

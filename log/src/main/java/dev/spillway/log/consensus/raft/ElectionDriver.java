@@ -112,7 +112,7 @@ public final class ElectionDriver {
     } else if (hasHeardQuorumWithin(timeoutMillis)) {
       detector.trustLeader();
     } else if (hasHeardQuorumWithin(2 * timeoutMillis)) {
-      detector.distrustLeader();
+      detector.suspectLeader();
     } else {
       stepDown(term);
     }
@@ -134,7 +134,7 @@ public final class ElectionDriver {
   }
 
   private void replaceLeader(String evidence) {
-    if (replica.isLeader(replica.getTerm()) || !detector.distrustLeader()) {
+    if (replica.isLeader(replica.getTerm()) || !detector.suspectLeader()) {
       return;
     }
     if (replica.getNode().getTerm().getLeaderEndpoint() instanceof VoterId leader) {

@@ -307,7 +307,7 @@ public final class RaftReplica {
   public void raiseTerm(int term) {
     if (getTerm() < term) {
       node.handle(
-          RaftMessageCodec.createVoteRequest(VoterId.NOBODY, term, LogPosition.EMPTY, false));
+          RaftMessageCodec.createVoteRequest(VoterId.PLACEHOLDER, term, LogPosition.EMPTY, false));
     }
   }
 

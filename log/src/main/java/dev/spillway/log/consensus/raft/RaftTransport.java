@@ -51,7 +51,7 @@ final class RaftTransport implements Transport {
   public void send(@Nullable RaftEndpoint endpoint, RaftMessage message) {
     // A new learner that has no configuration yet forgets its leader, and then answers null.
     if (endpoint instanceof VoterId target
-        && !target.equals(VoterId.NOBODY)
+        && !target.equals(VoterId.PLACEHOLDER)
         && isAllowed(message)
         && !isRedundant(target, message)) {
       if (message instanceof VoteResponse response && response.isGranted()) {

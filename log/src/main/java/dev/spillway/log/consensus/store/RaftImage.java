@@ -101,7 +101,7 @@ public final class RaftImage {
     }
     return snapshot
         .map(chunk -> VoterId.castAll(fromSnapshot.apply(chunk.getGroupMembersView())))
-        .orElse(List.of(VoterId.NOBODY));
+        .orElse(List.of(VoterId.PLACEHOLDER));
   }
 
   /** Returns the state after all entries, committed or not. */
@@ -216,8 +216,8 @@ public final class RaftImage {
             .build(),
         MODELS
             .createRaftGroupMembersViewBuilder()
-            .setMembers(List.of(VoterId.NOBODY))
-            .setVotingMembers(List.of(VoterId.NOBODY))
+            .setMembers(List.of(VoterId.PLACEHOLDER))
+            .setVotingMembers(List.of(VoterId.PLACEHOLDER))
             .build(),
         MODELS
             .createRaftTermPersistentStateBuilder()

@@ -17,7 +17,7 @@ public record VoterId(int nodeId, long generation) implements RaftEndpoint {
   /**
    * The only member of every group at index 0, so that no empty log can make a real id the leader.
    */
-  public static final VoterId NOBODY = new VoterId(-1, 0);
+  public static final VoterId PLACEHOLDER = new VoterId(-1, 0);
 
   public static VoterId create(int nodeId, int term, int invitationCount) {
     return new VoterId(nodeId, (long) term << 32 | invitationCount);

@@ -66,7 +66,7 @@ public record CollectorStart(
     CollectedLog current = steps.getLogs().getLast();
     boolean keepsAggregate = Collector.collects(current.getCollector(), view);
     if (!keepsAggregate && steps.findCheckMillis().isPresent()) {
-      settle(steps, false);
+      resolveStart(steps, false);
     }
     OutputVersion latest = output.getLatestVersion().getValue();
     if (!keepsAggregate || !latest.view().orElseThrow().equals(view)) {
@@ -109,13 +109,14 @@ public record CollectorStart(
   }
 
   /**
-   * Confirms or moves a provisional start, once the earlier input is processed. Returns whether.
+   * Confirms or moves a provisional start, once the earlier input is processed. Returns whether it
+   * has done either.
    */
-  public boolean trySettle(EventSteps steps) {
+  public boolean tryResolveStart(EventSteps steps) {
     boolean isDue =
         steps.findCheckMillis().filter(millis -> millis <= getProcessedMillis()).isPresent();
     if (isDue) {
-      settle(
+      resolveStart(
           steps,
           input.getWatermark().getInputBoundMillis()
               < steps.getLogs().getLast().getAssignment().startMillis());
@@ -123,7 +124,7 @@ public record CollectorStart(
     return isDue;
   }
 
-  private void settle(EventSteps steps, boolean isConfirmed) {
+  private void resolveStart(EventSteps steps, boolean isConfirmed) {
     OutputProgress output = steps.getOutput();
     List<CollectedLog> logs = steps.getLogs();
     long startMillis = output.getLatestVersion().getKey();

@@ -21,7 +21,19 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The committed chunks that are still needed, oldest first. */
+/**
+ * The committed chunks that are still needed, oldest first.
+ *
+ * <p>The invariant is that a chunk stays while any slice, result, segment or jar refers to it, or a
+ * backup holds it. Each holder releases its reference once, and the last release deletes the entry.
+ * Only then may the replicas delete their copies.
+ *
+ * <p>A listed chunk is <em>unavailable</em> from a search that found no copy until a replica
+ * returns. {@link #isLost} says when that is permanent.
+ *
+ * <p>For example, an input chunk has batches of two tables, and so two references. It is deleted
+ * when the second of their two slices is released.
+ */
 public final class ChunkTable {
 
   /** An unavailable chunk counts as lost only after this long, since a read error may pass. */

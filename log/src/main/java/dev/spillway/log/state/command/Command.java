@@ -51,7 +51,7 @@ public sealed interface Command {
   /** Starts the removal of a node. Rejected if it is unknown or the last one. */
   record Drain(int nodeId) implements Command {}
 
-  /** Removes a draining node. Rejected while it holds a replica or an unfinished cover unit. */
+  /** Removes a draining node. Rejected while it holds a replica or an unfinished unit. */
   record Remove(int nodeId) implements Command {}
 
   /** Lets a node join under the id of a removed one. Rejected if the id was not removed. */

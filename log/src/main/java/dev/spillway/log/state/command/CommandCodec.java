@@ -4,6 +4,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.ViewDefinition;
 import java.util.ArrayList;
@@ -235,7 +236,7 @@ public final class CommandCodec {
             reader.readVarInt(),
             reader.readVarLong(),
             reader.readString(),
-            List.of(-tableId));
+            List.of(OutputId.encodeDeadLetters(tableId)));
       }
       case 50 ->
           new Command.MarkPoisonRecord(

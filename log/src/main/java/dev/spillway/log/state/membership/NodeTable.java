@@ -17,7 +17,17 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Membership, the live incarnations and what they report. */
+/**
+ * Membership, the live incarnations and what they report.
+ *
+ * <p>The invariant is that a node has at most one live incarnation, and that an incarnation never
+ * becomes live again after its fence. That makes {@link #isDecided} final. An incarnation is
+ * <em>live</em> from its registration, and <em>fenced</em> by the leader or by the node's next
+ * registration. Apart from that, a node can be <em>draining</em>, and is then removed.
+ *
+ * <p>For example, node 2 runs as incarnation 5, restarts, and registers as incarnation 9. A
+ * proposal of 5 that reaches the log later has no effect, so its chunk can be deleted.
+ */
 public final class NodeTable {
   /** Above any epoch that a cluster reached with version 3 entries. */
   private static final int VERSION_3_EPOCH = 1 << 24;

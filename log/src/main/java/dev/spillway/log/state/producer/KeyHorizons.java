@@ -18,40 +18,40 @@ final class KeyHorizons {
   /** How far a client's clock may be ahead of the cluster's. */
   private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(5);
 
-  private final Map<Integer, Long> forgottenUseMillisByTable = new TreeMap<>();
-  private long minForgottenUseMillis;
+  private final Map<Integer, Long> expiredUseMillisByTable = new TreeMap<>();
+  private long minExpiredUseMillis;
 
-  void recordForgottenKey(int tableId, long lastUsedMillis) {
-    forgottenUseMillisByTable.merge(tableId, lastUsedMillis, Math::max);
+  void recordExpiredKey(int tableId, long lastUsedMillis) {
+    expiredUseMillisByTable.merge(tableId, lastUsedMillis, Math::max);
   }
 
   /** Assumes that every table has forgotten the keys that were last used up to this time. */
   void resetTo(long lastUsedMillis) {
-    forgottenUseMillisByTable.clear();
-    minForgottenUseMillis = lastUsedMillis;
+    expiredUseMillisByTable.clear();
+    minExpiredUseMillis = lastUsedMillis;
   }
 
   long getHorizonMillis(int tableId, long nowMillis) {
     long useMillis =
-        Math.max(minForgottenUseMillis, forgottenUseMillisByTable.getOrDefault(tableId, 0L));
+        Math.max(minExpiredUseMillis, expiredUseMillisByTable.getOrDefault(tableId, 0L));
     return Math.max(useMillis + MAX_CLOCK_SKEW.toMillis(), nowMillis - MAX_KEY_AGE.toMillis());
   }
 
   void removeDroppedTables(IntPredicate isDefinedTable) {
-    forgottenUseMillisByTable.keySet().removeIf(tableId -> !isDefinedTable.test(tableId));
+    expiredUseMillisByTable.keySet().removeIf(tableId -> !isDefinedTable.test(tableId));
   }
 
   void restore(WireReader reader) {
-    minForgottenUseMillis = reader.readLong();
+    minExpiredUseMillis = reader.readLong();
     for (int count = reader.readCount(); count > 0; count--) {
-      forgottenUseMillisByTable.put(reader.readVarInt(), reader.readVarLong());
+      expiredUseMillisByTable.put(reader.readVarInt(), reader.readVarLong());
     }
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeLong(minForgottenUseMillis);
+    writer.writeLong(minExpiredUseMillis);
     writer.writeList(
-        forgottenUseMillisByTable.entrySet(),
+        expiredUseMillisByTable.entrySet(),
         (entry, target) -> target.writeVarInt(entry.getKey()).writeVarLong(entry.getValue()));
   }
 }

@@ -137,12 +137,12 @@ final class ProducerHistory {
    *
    * @param isPossiblyExpired whether an earlier history of the producer may have been removed
    */
-  @Nullable AppendResult judge(
+  @Nullable AppendResult classifyBatch(
       BatchDescriptor batch, long nowMillis, boolean isPossiblyExpired, int entryVersion) {
     lastUsedMillis = nowMillis;
     ProducerKey key = batch.key();
     if (source != null) {
-      return judgeSourceRange(source, key, nowMillis);
+      return classifySourceRange(source, key, nowMillis);
     }
     AppendResult retryOutcome = findRetryOutcome(batch);
     if (retryOutcome != null) {
@@ -156,12 +156,12 @@ final class ProducerHistory {
     if (key.sequence() != expected) {
       return key.epoch() == epoch && !isUnused() && getDistance(key) < PAST_SEQUENCE_COUNT
           ? rejectPastSequence(key)
-          : judgeGap(key, expected, nowMillis, isPossiblyExpired);
+          : classifyGap(key, expected, nowMillis, isPossiblyExpired);
     }
     gapCount = 0;
     boolean mayBeRenumbered =
         entryVersion > 8 ? key.epoch() > 0 : key.epoch() > epoch || !isEpochConfirmed;
-    return mayBeRenumbered ? judgeRenumbered(batch, entryVersion) : null;
+    return mayBeRenumbered ? classifyRenumbered(batch, entryVersion) : null;
   }
 
   /** Returns null unless a remembered batch starts at the same sequence. Changes nothing. */
@@ -172,19 +172,19 @@ final class ProducerHistory {
       batches = earlierBatches;
       slot = findSlot(batches, batches.length, KEY, pack(batch.key()));
     }
-    return slot < 0 ? null : judgeRetry(batch, batches, slot);
+    return slot < 0 ? null : classifyRetry(batch, batches, slot);
   }
 
-  private @Nullable AppendResult judgeSourceRange(
+  private @Nullable AppendResult classifySourceRange(
       SourceState state, ProducerKey key, long nowMillis) {
     SourceRange range = key.getSourceRange();
     if (state.hasPredecessor(range)) {
       gapCount = 0;
-      return state.judgeRange(range);
+      return state.classifyRange(range);
     }
     String cause = "source offset " + (range.requiredOffset() - 1) + " is not stored";
     if (range.version8Range() != null) {
-      return isUnused() && judgeGap(key, 0, nowMillis, true) == null
+      return isUnused() && classifyGap(key, 0, nowMillis, true) == null
           ? null
           : AppendResult.reject(Status.SEQUENCE_GAP, cause);
     }
@@ -192,7 +192,7 @@ final class ProducerHistory {
     if (pack(key) != gapKey) {
       gapCount = 0;
     }
-    AppendResult gap = judgeGap(key, 0, nowMillis, false);
+    AppendResult gap = classifyGap(key, 0, nowMillis, false);
     return gap != null && gap.status() == Status.OUT_OF_ORDER
         ? AppendResult.reject(
             Status.CONFLICT,
@@ -202,7 +202,7 @@ final class ProducerHistory {
   }
 
   /** Judges a batch that starts at the same sequence as the remembered one in {@code slot}. */
-  private AppendResult judgeRetry(BatchDescriptor batch, long[] batches, int slot) {
+  private AppendResult classifyRetry(BatchDescriptor batch, long[] batches, int slot) {
     ProducerKey key = batch.key();
     boolean hasEqualValues =
         batch.valueDigest() != BatchDescriptor.NO_VALUE_DIGEST
@@ -231,7 +231,7 @@ final class ProducerHistory {
    * A client that bumps its epoch resends its unacknowledged batches, which may be stored. A new
    * batch can have the same bytes, so an equal one is neither stored nor acknowledged.
    */
-  private @Nullable AppendResult judgeRenumbered(BatchDescriptor batch, int entryVersion) {
+  private @Nullable AppendResult classifyRenumbered(BatchDescriptor batch, int entryVersion) {
     long[] batches = ring;
     int slot = findSlot(DIGEST, batch.digest());
     if (slot < 0 && entryVersion > 4) {
@@ -257,7 +257,7 @@ final class ProducerHistory {
    * A producer whose state is gone continues where it is, as in Kafka. Clients retry their oldest
    * unacknowledged batch first, so one that keeps returning has not overtaken another.
    */
-  private @Nullable AppendResult judgeGap(
+  private @Nullable AppendResult classifyGap(
       ProducerKey key, int expected, long nowMillis, boolean isPossiblyExpired) {
     boolean isResuming = isPossiblyExpired && isUnused();
     if (gapCount == 0 || (isResuming && pack(key) < gapKey)) {

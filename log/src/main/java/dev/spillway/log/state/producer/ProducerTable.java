@@ -76,7 +76,7 @@ final class ProducerTable {
     }
     getOrCreateHistories(batch.tableId()).putLast(key, history);
     AppendResult outcome =
-        history.judge(batch, nowMillis, isPossiblyExpired && !isVersion3, entryVersion);
+        history.classifyBatch(batch, nowMillis, isPossiblyExpired && !isVersion3, entryVersion);
     if (outcome != null) {
       return outcome;
     }
@@ -234,7 +234,7 @@ final class ProducerTable {
       return false;
     }
     if (kind == ProducerKey.Kind.KEYED) {
-      horizons.recordForgottenKey(tableId, getOldestUseMillis(tableId));
+      horizons.recordExpiredKey(tableId, getOldestUseMillis(tableId));
     }
     Key key = getOrCreateHistories(tableId).firstEntry().getKey();
     highestExpiredId = Math.max(highestExpiredId, key.producerId());

@@ -50,7 +50,7 @@ final class SourceState {
   }
 
   /** Returns the outcome of a batch whose predecessor is stored, or null if it is new. */
-  @Nullable AppendResult judgeRange(SourceRange range) {
+  @Nullable AppendResult classifyRange(SourceRange range) {
     var duplicate = new AppendResult(Status.DUPLICATE, -1, -1, "");
     if (range.version8Range() != null) {
       return oldOffsets.isNew(range.version8Range()) ? null : duplicate;

@@ -30,7 +30,18 @@ import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
-/** Assigns offsets to published results, finds them again, and deletes them by age and size. */
+/**
+ * Assigns offsets to published results, finds them again, and deletes them by age and size.
+ *
+ * <p>The invariant is that an offset is assigned once, in publication order, and never names
+ * another row. Each stream has a {@link ResultStream}. A published window is first an
+ * <em>entry</em> of its {@link ResultHistory}, may later move into a {@link ResultArchive}, and
+ * last <em>expires</em>, which releases its chunks.
+ *
+ * <p>For example, a partition of a view ends at offset 40, and a window with 3 rows for it is
+ * published. The rows get the offsets 40 to 42, and the window gets one offset in {@link
+ * #WINDOW_RECEIPTS}.
+ */
 public final class ResultIndex {
   /** The stream of all tables' dead letters. */
   public static final int DEAD_LETTERS = -1;
@@ -344,7 +355,7 @@ public final class ResultIndex {
   }
 
   private List<ResultStream> getStreamsOf(int outputId) {
-    if (outputId < 0) {
+    if (OutputId.isDeadLetters(outputId)) {
       return List.of(getStream(DEAD_LETTERS));
     }
     ResultStream view = streams.get(outputId);
@@ -374,7 +385,7 @@ public final class ResultIndex {
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
     for (PublishedWindows entry : reader.readList(PublishedWindows::readFrom)) {
       add(entry);
-      if (entry.outputId() > 0 && !streams.containsKey(entry.outputId())) {
+      if (OutputId.isRows(entry.outputId()) && !streams.containsKey(entry.outputId())) {
         entry.listChunkIds().forEach(chunks::release);
       }
     }

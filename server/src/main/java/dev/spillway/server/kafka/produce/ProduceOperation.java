@@ -20,7 +20,7 @@ final class ProduceOperation {
   private static final int FIRST_VERSION_WITH_LEADER_HINTS = 10;
 
   /** The one code that every client reports without a retry, and that claims no outcome. */
-  private static final Errors PERHAPS_STORED = Errors.UNKNOWN_SERVER_ERROR;
+  private static final Errors UNKNOWN_OUTCOME = Errors.UNKNOWN_SERVER_ERROR;
 
   /** One batch of the request, and its part of the response. */
   record Entry(String topic, ByteBuffer batch, PartitionProduceResponse response) {}
@@ -89,7 +89,7 @@ final class ProduceOperation {
       metrics.countSequenceGap();
       setError(entry.response, error, result.message());
     } else if (result.status() == AppendResult.Status.PAST_SEQUENCE && !tryAllowRetry(entry)) {
-      setOutcome(entry, PERHAPS_STORED, "the batch is perhaps stored: " + result.message());
+      setOutcome(entry, UNKNOWN_OUTCOME, "the batch is perhaps stored: " + result.message());
     } else {
       setOutcome(entry, error, result.message());
     }
@@ -176,7 +176,7 @@ final class ProduceOperation {
   private static Errors toError(AppendResult.Status status) {
     return switch (status) {
       case COMMITTED, DUPLICATE -> Errors.NONE;
-      case RENUMBERED, EXPIRED_KEY, OVERLAP -> PERHAPS_STORED;
+      case RENUMBERED, EXPIRED_KEY, OVERLAP -> UNKNOWN_OUTCOME;
       case REFUSED, SEQUENCE_GAP -> Errors.NOT_ENOUGH_REPLICAS;
       case OUT_OF_ORDER, PAST_SEQUENCE -> Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
       case CONFLICT -> Errors.INVALID_RECORD;

@@ -15,10 +15,10 @@ public final class Checker {
     var report = new Report();
     var topics = new Topics(history, report);
     new ConsumerCheck(history, topics, report).run();
-    var ledger = new Ledger(history, report);
-    ExpectedResults expected = new EventCheck(history, topics, ledger, report).run();
+    var outcomes = new RequestOutcomes(history, report);
+    ExpectedResults expected = new EventCheck(history, topics, outcomes, report).run();
     new ResultCheck(history, topics, expected, report).run();
-    new RecoveryCheck(history, ledger, report).run();
+    new RecoveryCheck(history, outcomes, report).run();
     new LatenessCheck(history, report).run();
     return report;
   }

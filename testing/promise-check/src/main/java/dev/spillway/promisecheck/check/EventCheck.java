@@ -24,7 +24,7 @@ final class EventCheck {
 
   private final History history;
   private final Topics topics;
-  private final Ledger ledger;
+  private final RequestOutcomes outcomes;
   private final Report report;
 
   /** By request and event index: the start of the {@code request_events} window that holds it. */
@@ -33,10 +33,10 @@ final class EventCheck {
   /** The events that are a dead letter of one view. The other views count them. */
   private final Set<Workload.Event> viewDeadLetters = new HashSet<>();
 
-  EventCheck(History history, Topics topics, Ledger ledger, Report report) {
+  EventCheck(History history, Topics topics, RequestOutcomes outcomes, Report report) {
     this.history = history;
     this.topics = topics;
-    this.ledger = ledger;
+    this.outcomes = outcomes;
     this.report = report;
   }
 
@@ -49,7 +49,7 @@ final class EventCheck {
         .flatMap(List::stream)
         .forEach(this::addDeadLetter);
     var expected = new ExpectedResults();
-    ledger.requests.values().forEach(state -> checkRequest(state, expected));
+    outcomes.requests.values().forEach(state -> checkRequest(state, expected));
     return expected;
   }
 
@@ -85,7 +85,7 @@ final class EventCheck {
     } else {
       addEvent(event, windowStart, true);
     }
-    Ledger.RequestState state = ledger.requests.get(event.requestId());
+    RequestOutcomes.RequestState state = outcomes.requests.get(event.requestId());
     Entry.Acknowledgement acknowledgement = state == null ? null : state.findAcknowledgement(index);
     boolean hasWrongPosition =
         acknowledgement != null
@@ -116,7 +116,7 @@ final class EventCheck {
   }
 
   private void addEvent(Workload.Event event, long windowStart, boolean isDeadLetter) {
-    if (!ledger.requests.containsKey(event.requestId())) {
+    if (!outcomes.requests.containsKey(event.requestId())) {
       report.addViolation(Promise.REFUSED_NOT_COUNTED, event + " was never sent");
     }
     if (event.isTruncated() != isDeadLetter) {
@@ -132,7 +132,7 @@ final class EventCheck {
     starts[event.index()] = windowStart;
   }
 
-  private void checkRequest(Ledger.RequestState state, ExpectedResults expected) {
+  private void checkRequest(RequestOutcomes.RequestState state, ExpectedResults expected) {
     long[] starts = getWindowStarts(state.request.requestId());
     boolean isCounted = false;
     for (int index = 0; index < EVENTS_PER_REQUEST; index++) {
@@ -179,7 +179,7 @@ final class EventCheck {
   }
 
   private String describe(Workload.Event event) {
-    Ledger.RequestState state = ledger.requests.get(event.requestId());
+    RequestOutcomes.RequestState state = outcomes.requests.get(event.requestId());
     return "event " + event.index() + " of " + (state == null ? event.requestId() : state.request);
   }
 

@@ -22,16 +22,16 @@ final class RecoveryCheck {
   private static final String ALL_SUBSCRIBERS = "all subscribers";
 
   private final History history;
-  private final Ledger ledger;
+  private final RequestOutcomes outcomes;
   private final Report report;
   private final Map<String, List<Long>> progressTimes = new TreeMap<>();
 
   /** By client of dead letters and time of its fetch: when the oldest fetched event was stored. */
   private final Map<String, NavigableMap<Long, Long>> deadLetterStoreTimes = new HashMap<>();
 
-  RecoveryCheck(History history, Ledger ledger, Report report) {
+  RecoveryCheck(History history, RequestOutcomes outcomes, Report report) {
     this.history = history;
-    this.ledger = ledger;
+    this.outcomes = outcomes;
     this.report = report;
   }
 
@@ -41,7 +41,7 @@ final class RecoveryCheck {
         .forEach(error -> report.addViolation(Promise.RECOVERY, error.toString()));
     progressTimes.put(ALL_PRODUCERS, new ArrayList<>());
     progressTimes.put(ALL_SUBSCRIBERS, new ArrayList<>());
-    for (Ledger.RequestState state : ledger.requests.values()) {
+    for (RequestOutcomes.RequestState state : outcomes.requests.values()) {
       if (!state.isAcknowledged() && !state.isAbandoned) {
         report.addViolation(Promise.RECOVERY, state.request + " was never acknowledged");
       }
@@ -77,7 +77,8 @@ final class RecoveryCheck {
   private long findStoreTime(Entry.Row deadLetter) {
     Workload.Event event =
         history.workload.findEvent(Json.parse(deadLetter.json()).path("payload").asText());
-    Ledger.RequestState state = event == null ? null : ledger.requests.get(event.requestId());
+    RequestOutcomes.RequestState state =
+        event == null ? null : outcomes.requests.get(event.requestId());
     if (event == null || state == null) {
       return history.start.timeMillis();
     }

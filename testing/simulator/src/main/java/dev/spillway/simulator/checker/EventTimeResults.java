@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.result.PublishedWindows;
@@ -101,7 +102,9 @@ final class EventTimeResults implements Checker {
     rowsByWindow.forEach(
         (window, rows) -> {
           for (String row :
-              window.outputId() < 0 ? rows.getOrDefault(0, List.of()) : List.<String>of()) {
+              OutputId.isDeadLetters(window.outputId())
+                  ? rows.getOrDefault(0, List.of())
+                  : List.<String>of()) {
             Matcher match = DEAD_LETTER.matcher(row);
             if (match.find()) {
               reasons.put(

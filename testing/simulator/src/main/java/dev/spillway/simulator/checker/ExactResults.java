@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.cluster.DerivedViews;
@@ -79,7 +80,7 @@ final class ExactResults implements Checker {
               schema.getTableId(window),
               window.getWindowStart(window.startMillis()),
               window.getEndMillis());
-      if (window.outputId() < 0) {
+      if (OutputId.isDeadLetters(window.outputId())) {
         long rowCount = rows.stream().filter(VIEW_DEAD_LETTER.asPredicate().negate()).count();
         checkEqual(window, "dead letter rows", rowCount, countMalformed(events));
         deadLetterCount += rowCount;
@@ -220,7 +221,7 @@ final class ExactResults implements Checker {
     Set<Map.Entry<String, Long>> failures = new HashSet<>();
     for (var entry : rowsByWindow.entrySet()) {
       for (String row :
-          entry.getKey().outputId() < 0
+          OutputId.isDeadLetters(entry.getKey().outputId())
               ? entry.getValue().getOrDefault(0, List.of())
               : List.<String>of()) {
         Matcher match = VIEW_DEAD_LETTER.matcher(row);

@@ -31,7 +31,7 @@ public final class History {
             new EventTimeResults(),
             rows,
             new RetainedInput(schema),
-            new HonestRefusal(),
+            new ValidRefusal(),
             new NoStaleState(),
             new KeptProgress(schema, millisClock, chunkId -> isChunkOnline.test(chunkId)),
             new IsolatedViews(),

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.checker;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.cluster.Schema;
@@ -99,7 +100,9 @@ final class OrderedWindows implements Checker {
 
   private static void checkSuccessor(PublishedWindows previous, PublishedWindows current) {
     // Windows without dead letters do not appear in that stream.
-    boolean isNext = current.outputId() < 0 || current.startMillis() == previous.getEndMillis();
+    boolean isNext =
+        OutputId.isDeadLetters(current.outputId())
+            || current.startMillis() == previous.getEndMillis();
     isNext &= current.publishedMillis() >= previous.publishedMillis();
     for (int partition = 0; partition < current.parts().size(); partition++) {
       long expectedOffset = previous.parts().get(partition).getEndOffset();

@@ -1,6 +1,7 @@
 package dev.spillway.simulator.cluster;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
@@ -349,7 +350,7 @@ public final class Schema {
   /** Returns the id of the table whose input is in {@code windows}. */
   public int getTableId(PublishedWindows windows) {
     Catalog catalog = catalogVersions.get(1);
-    return windows.outputId() < 0
+    return OutputId.isDeadLetters(windows.outputId())
         ? catalog.findTable(windows.outputName()).orElseThrow().id()
         : catalog.findView(windows.outputId()).orElseThrow().tableId();
   }

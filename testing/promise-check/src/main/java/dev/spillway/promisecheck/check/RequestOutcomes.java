@@ -12,7 +12,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What producers were told about each request. Building it checks that the answers agree. */
-final class Ledger {
+final class RequestOutcomes {
   static final class RequestState {
     final Entry.Request request;
     final List<Entry.Acknowledgement> acknowledgements = new ArrayList<>(1);
@@ -49,7 +49,7 @@ final class Ledger {
   private final Map<String, Entry.Request> latestRequestByProducer = new HashMap<>();
   private final Report report;
 
-  Ledger(History history, Report report) {
+  RequestOutcomes(History history, Report report) {
     this.report = report;
     for (Entry entry : history.entries) {
       switch (entry) {

@@ -11,7 +11,7 @@ import java.util.Map;
  * Checks that a refusal names its cause, a refused attempt is never counted, and a retry of a
  * committed batch is never refused.
  */
-final class HonestRefusal implements Checker {
+final class ValidRefusal implements Checker {
   private final Map<Integer, Integer> eventCountByAcknowledgedBatch = new HashMap<>();
   private long countedEventCount;
 
@@ -21,10 +21,10 @@ final class HonestRefusal implements Checker {
       eventCountByAcknowledgedBatch.put(batch.id(), batch.events().size());
     } else if (answer.status() == Status.REFUSED && isRetryOfCommitted) {
       throw new InvariantViolation(
-          HonestRefusal.class, "a retry of committed %s got %s", batch, answer);
+          ValidRefusal.class, "a retry of committed %s got %s", batch, answer);
     } else if (answer.message().isBlank()) {
       throw new InvariantViolation(
-          HonestRefusal.class, "%s got %s without a cause", batch, answer.status());
+          ValidRefusal.class, "%s got %s without a cause", batch, answer.status());
     }
   }
 
@@ -40,7 +40,7 @@ final class HonestRefusal implements Checker {
         eventCountByAcknowledgedBatch.values().stream().mapToLong(Integer::longValue).sum();
     if (countedEventCount != acknowledgedCount) {
       throw new InvariantViolation(
-          HonestRefusal.class,
+          ValidRefusal.class,
           "%d events were counted, but %d acknowledged",
           countedEventCount,
           acknowledgedCount);
