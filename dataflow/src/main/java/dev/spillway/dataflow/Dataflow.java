@@ -2,6 +2,7 @@ package dev.spillway.dataflow;
 
 import dev.spillway.codec.FormatException;
 import dev.spillway.dataflow.admission.AdmissionController;
+import dev.spillway.dataflow.exchange.Exchange;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.memory.NodeMemory;
 import dev.spillway.dataflow.memory.SpillArea;
@@ -48,6 +49,9 @@ public final class Dataflow {
   /** The chunks of keyed tables that stay in memory take this share of the limit for state. */
   private static final int ROW_CACHE_DIVISOR = 3;
 
+  /** A chunk of a keyed table with at most this share of a full result chunk is always fetched. */
+  private static final int SMALL_ROW_CHUNK_DIVISOR = 16;
+
   /** With later windows, as after a restart of all nodes, real work is the better warm-up. */
   private static final long MAX_WARM_UP_WINDOW_DELAY_MILLIS = 2000;
 
@@ -58,6 +62,7 @@ public final class Dataflow {
   private final AdmissionController admission;
   private final WarmUp warmUp;
   private final SpillArea spillArea;
+  private final Exchange exchange;
   private final TableReader tables;
   private final MirrorFeed mirrors;
   private final JoinStalls joinStalls;
@@ -102,8 +107,18 @@ public final class Dataflow {
             this::speculate,
             registry);
     warmUp = new WarmUp(environment.compute().merge().getFirst(), config.warmUpRoundCount());
+    exchange =
+        new Exchange(
+            (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
+            config.maxMessageBytes());
     tables =
-        new TableReader(log, environment.mainLoop(), config.maxStateBytes() / ROW_CACHE_DIVISOR);
+        new TableReader(
+            log,
+            environment.mainLoop(),
+            environment.compute().merge().getLast(),
+            exchange::sendTableMessage,
+            config.maxStateBytes() / ROW_CACHE_DIVISOR,
+            config.resultChunkBytes() / SMALL_ROW_CHUNK_DIVISOR);
     mirrors = new MirrorFeed(log, environment.mainLoop(), environment.compute().mirror());
     joinStalls = new JoinStalls(tables, mirrors);
   }
@@ -191,7 +206,7 @@ public final class Dataflow {
               mirrors,
               metrics,
               incarnation);
-      pipeline = new Pipeline(context, environment, config);
+      pipeline = new Pipeline(context, environment, exchange, config);
       pipeline.applyState();
     }
     return pipeline;

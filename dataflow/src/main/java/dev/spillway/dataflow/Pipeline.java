@@ -1,5 +1,6 @@
 package dev.spillway.dataflow;
 
+import dev.spillway.codec.WireReader;
 import dev.spillway.dataflow.combine.LeaderMonitor;
 import dev.spillway.dataflow.combine.UnitCoordinator;
 import dev.spillway.dataflow.exchange.Assignment;
@@ -20,7 +21,6 @@ import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.SliceInput;
 import dev.spillway.log.state.window.PendingStage;
 import dev.spillway.log.state.window.Slice;
-import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -51,13 +51,14 @@ final class Pipeline implements Exchange.Receiver {
   private record Push(
       int senderId, int epoch, List<Contribution> contributions, boolean isBackup) {}
 
-  Pipeline(NodeContext context, Dataflow.Environment environment, DataflowConfig config) {
+  Pipeline(
+      NodeContext context,
+      Dataflow.Environment environment,
+      Exchange exchange,
+      DataflowConfig config) {
     this.context = context;
     flowControlBytes = config.flowControlBytes();
-    exchange =
-        new Exchange(
-            (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
-            config.maxMessageBytes());
+    this.exchange = exchange;
     outbox = new Outbox(context, exchange, config.getMaxEagerMergeCount());
     blockServer = new BlockServer(context, exchange, outbox);
     units =
@@ -171,6 +172,11 @@ final class Pipeline implements Exchange.Receiver {
   @Override
   public void onBlock(int senderId, BlockId id, ByteBuffer rows) {
     merges.addBlock(senderId, id, rows);
+  }
+
+  @Override
+  public void onTableMessage(int senderId, WireReader message) {
+    context.tables().receiveMessage(senderId, message);
   }
 
   /** Adds all memory that this incarnation holds to {@code usage}. */

@@ -1,6 +1,7 @@
 package dev.spillway.engine;
 
 import dev.spillway.codec.WireReader;
+import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.aggregate.SortedRuns;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.KeyGroups;
@@ -56,6 +57,15 @@ public final class RowChunk {
       ByteArena output = new ByteArena(text.length());
       KeyEncoding.append(output, vector, 0);
       return new Key(Arrays.copyOf(output.getArray(), output.getSize() + Long.BYTES));
+    }
+
+    public static Key readFrom(WireReader reader) {
+      byte[] encoded = reader.readBytes();
+      return new Key(Arrays.copyOf(encoded, encoded.length + Long.BYTES));
+    }
+
+    public void writeTo(WireWriter writer) {
+      writer.writeBytes(ByteBuffer.wrap(encoded, 0, getLength()));
     }
 
     public int getKeyGroup(KeyGroups keyGroups) {

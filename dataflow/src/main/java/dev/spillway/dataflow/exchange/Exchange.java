@@ -24,7 +24,9 @@ public final class Exchange {
     /** From an owner to its standby, while a closed window waits for results. */
     HEARTBEAT,
     BLOCK_REQUEST,
-    BLOCK
+    BLOCK,
+    /** Asks for rows of a keyed table, or answers. */
+    TABLE
   }
 
   /** Sends the concatenation of {@code parts} as one message, which may be lost. */
@@ -50,6 +52,8 @@ public final class Exchange {
 
     /** {@code rows} is empty if the sender has lost the block. */
     void onBlock(int senderId, BlockId id, ByteBuffer rows);
+
+    void onTableMessage(int senderId, WireReader message);
   }
 
   public Exchange(Sender network, int maxMessageBytes) {
@@ -107,6 +111,10 @@ public final class Exchange {
     network.send(nodeId, id.writeTo(startMessage(Kind.BLOCK)).toBuffer(), rows);
   }
 
+  public void sendTableMessage(int nodeId, ByteBuffer message) {
+    network.send(nodeId, startMessage(Kind.TABLE).toBuffer(), message);
+  }
+
   private void sendIds(Kind kind, int nodeId, List<ContributionId> ids) {
     network.send(nodeId, startMessage(kind).writeList(ids, ContributionId::writeTo).toBuffer());
   }
@@ -123,6 +131,7 @@ public final class Exchange {
           receiver.onAcknowledgement(senderId, reader.readList(ContributionId::readFrom));
       case HEARTBEAT -> receiver.onHeartbeat(senderId, reader.readVarLong());
       case BLOCK_REQUEST -> receiver.onBlockRequest(senderId, BlockId.readFrom(reader));
+      case TABLE -> receiver.onTableMessage(senderId, reader);
       case BLOCK ->
           receiver.onBlock(senderId, BlockId.readFrom(reader), reader.readRaw(reader.remaining()));
     }

@@ -29,9 +29,16 @@ final class RowSearch {
   /** The first round also loads this many new, small chunks, which would each take a round. */
   private static final int MAX_PREFETCHED_CHUNK_COUNT = 48;
 
-  private static final int MAX_PREFETCHED_CHUNK_BYTES = 128 << 10;
+  /** The excerpts that one round requests. Their replicas read about 32 MiB for them. */
+  private static final int MAX_ROUND_EXCERPT_COUNT = 64;
+
+  /** A chunk is fetched once its excerpt would have more keys, or a request longer ones. */
+  private static final int MAX_EXCERPT_KEY_COUNT = 64;
+
+  private static final int MAX_REQUEST_CHARACTER_COUNT = 8 << 10;
 
   private final RowCache cache;
+  private final int smallChunkBytes;
   private final List<StateSegment> segments;
   private final BiConsumer<String, Optional<String>> rows;
 
@@ -39,9 +46,13 @@ final class RowSearch {
   private final Map<Long, List<Cursor>> waitingCursors = new LinkedHashMap<>();
 
   private Map<Long, RowChunk> roundChunks = Map.of();
+  private Map<Long, ChunkExcerpt> roundExcerpts = Map.of();
 
   /** By key group, one for each segment. They last for a round, so that they pin no chunk. */
   private final Map<Integer, List<Part>> partsByKeyGroup = new HashMap<>();
+
+  /** Asks for an excerpt with {@code keys}, or for the whole chunk if there are none. */
+  record Request(long chunkId, List<String> keys) {}
 
   /** One key group of one segment. It asks the shared cache at most once for each chunk. */
   private final class Part {
@@ -59,7 +70,11 @@ final class RowSearch {
       if (ranges[index] == null) {
         RowCache.KeyRange range = cache.findRange(chunks.get(index).chunkId());
         RowChunk content = range == null ? findContent(index) : null;
-        ranges[index] = content == null ? range : RowCache.KeyRange.of(content);
+        ChunkExcerpt excerpt = roundExcerpts.get(chunks.get(index).chunkId());
+        ranges[index] =
+            content != null
+                ? RowCache.KeyRange.of(content)
+                : excerpt != null ? excerpt.range() : range;
       }
       return ranges[index];
     }
@@ -83,6 +98,9 @@ final class RowSearch {
     int low;
     int high = -1;
 
+    /** The length of the chunk that it waits for. */
+    int chunkBytes;
+
     Cursor(String text) {
       this.text = text;
       key = RowChunk.Key.encode(text);
@@ -91,14 +109,18 @@ final class RowSearch {
 
   /** {@code rows} receives each key with its row, or with nothing if the table lacks it. */
   RowSearch(
-      RowCache cache, List<StateSegment> segments, BiConsumer<String, Optional<String>> rows) {
+      RowCache cache,
+      int smallChunkBytes,
+      List<StateSegment> segments,
+      BiConsumer<String, Optional<String>> rows) {
+    this.smallChunkBytes = smallChunkBytes;
     this.cache = cache;
     this.segments = segments;
     this.rows = rows;
   }
 
-  /** Returns the chunks to pass to {@link #resume}, or none if all keys are decided. */
-  List<Long> start(Collection<String> keys) {
+  /** Returns what to load for {@link #resume}, or nothing if all keys are decided. */
+  List<Request> start(Collection<String> keys) {
     BitSet keyGroups = new BitSet();
     for (String key : keys) {
       Cursor cursor = new Cursor(key);
@@ -112,34 +134,62 @@ final class RowSearch {
     if (waitingCursors.isEmpty()) {
       return List.of();
     }
-    Stream<Long> prefetchedIds =
+    Stream<Request> prefetches =
         segments.reversed().stream()
             .flatMap(segment -> keyGroups.stream().mapToObj(segment.chunksByGroup()::get))
-            .filter(
-                chunks ->
-                    chunks.size() == 1 && chunks.getFirst().length() <= MAX_PREFETCHED_CHUNK_BYTES)
+            .filter(chunks -> chunks.size() == 1 && chunks.getFirst().length() <= smallChunkBytes)
             .map(chunks -> chunks.getFirst().chunkId())
             .filter(chunkId -> cache.findRange(chunkId) == null)
-            .limit(MAX_PREFETCHED_CHUNK_COUNT);
-    return Stream.concat(listNextChunkIds().stream(), prefetchedIds).distinct().toList();
+            .limit(MAX_PREFETCHED_CHUNK_COUNT)
+            .map(chunkId -> new Request(chunkId, List.of()));
+    return Stream.concat(listNextRequests().stream(), prefetches).distinct().toList();
   }
 
-  /** As {@link #start}, with the contents of the chunks that the previous call has returned. */
-  List<Long> resume(SequencedMap<Long, ByteBuffer> contents) {
+  /** As {@link #start}, with the answers to the requests that the previous call has returned. */
+  List<Request> resume(
+      SequencedMap<Long, ByteBuffer> contents, SequencedMap<Long, ChunkExcerpt> excerpts) {
+    roundExcerpts = new HashMap<>();
+    excerpts.forEach(
+        (chunkId, excerpt) -> roundExcerpts.put(chunkId, cache.addExcerpt(chunkId, excerpt)));
     roundChunks = new HashMap<>();
     contents.forEach(
         (chunkId, content) -> roundChunks.put(chunkId, cache.addChunk(chunkId, content)));
-    for (long chunkId : contents.keySet()) {
+    for (long chunkId :
+        Stream.concat(contents.keySet().stream(), excerpts.keySet().stream()).toList()) {
       Objects.requireNonNullElse(waitingCursors.remove(chunkId), List.<Cursor>of())
           .forEach(this::advance);
     }
     partsByKeyGroup.clear();
     roundChunks = Map.of();
-    return listNextChunkIds();
+    roundExcerpts = Map.of();
+    return listNextRequests();
   }
 
-  private List<Long> listNextChunkIds() {
-    return waitingCursors.keySet().stream().limit(MAX_ROUND_CHUNK_COUNT).toList();
+  private List<Request> listNextRequests() {
+    List<Request> requests = new ArrayList<>();
+    int chunkCount = 0;
+    for (var entry : waitingCursors.entrySet()) {
+      List<String> keys = selectExcerptKeys(entry.getKey(), entry.getValue());
+      requests.add(new Request(entry.getKey(), keys));
+      chunkCount += keys.isEmpty() ? 1 : 0;
+      if (chunkCount == MAX_ROUND_CHUNK_COUNT
+          || requests.size() - chunkCount == MAX_ROUND_EXCERPT_COUNT) {
+        break;
+      }
+    }
+    return requests;
+  }
+
+  /** Returns no keys if the whole chunk should be fetched. */
+  private List<String> selectExcerptKeys(long chunkId, List<Cursor> cursors) {
+    ChunkExcerpt earlier = cache.findExcerpt(chunkId);
+    int keyCount = cursors.size() + (earlier == null ? 0 : earlier.changesByKey().size());
+    return cursors.getFirst().chunkBytes <= smallChunkBytes
+            || keyCount > MAX_EXCERPT_KEY_COUNT
+            || cursors.stream().mapToLong(cursor -> cursor.text.length()).sum()
+                > MAX_REQUEST_CHARACTER_COUNT
+        ? List.of()
+        : cursors.stream().map(cursor -> cursor.text).toList();
   }
 
   private void advance(Cursor cursor) {
@@ -162,13 +212,17 @@ final class RowSearch {
         }
         chunk = range == null ? null : part.findContent(middle);
       }
-      if (chunk == null) {
-        waitingCursors
-            .computeIfAbsent(part.chunks.get(middle).chunkId(), _ -> new ArrayList<>())
-            .add(cursor);
+      long chunkId = part.chunks.get(middle).chunkId();
+      Map<String, Optional<String>> excerpt = chunk == null ? getExcerptChanges(chunkId) : Map.of();
+      if (chunk == null && !excerpt.containsKey(cursor.text)) {
+        cursor.chunkBytes = part.chunks.get(middle).length();
+        waitingCursors.computeIfAbsent(chunkId, _ -> new ArrayList<>()).add(cursor);
         return;
       }
-      Optional<String> change = chunk.findChange(cursor.key);
+      Optional<String> change =
+          chunk == null
+              ? Objects.requireNonNull(excerpt.get(cursor.text))
+              : chunk.findChange(cursor.key);
       if (change.isPresent()) {
         rows.accept(cursor.text, change.filter(row -> !row.isEmpty()));
         return;
@@ -176,6 +230,13 @@ final class RowSearch {
       cursor.high = -1;
     }
     rows.accept(cursor.text, Optional.empty());
+  }
+
+  /** An excerpt has only keys in its chunk's range, which therefore are in no other chunk. */
+  private Map<String, Optional<String>> getExcerptChanges(long chunkId) {
+    ChunkExcerpt loaded = roundExcerpts.get(chunkId);
+    ChunkExcerpt excerpt = loaded == null ? cache.findExcerpt(chunkId) : loaded;
+    return excerpt == null ? Map.of() : excerpt.changesByKey();
   }
 
   /** Narrows the search and returns true, if the key is outside the chunk at {@code index}. */

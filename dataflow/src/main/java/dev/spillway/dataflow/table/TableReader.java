@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.table;
 
+import dev.spillway.codec.WireReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
@@ -29,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  * chunks, so no node owns a row, and nothing moves when the members change. Main loop only.
  *
  * <p>A read waits until its {@link TableLog} has the version, and then alternates between searching
- * the chunks that it has and loading those that it lacks. If a compaction has deleted one, it
- * starts again with the new segments, which hold the same rows.
+ * the chunks that it has and loading those that it lacks, or excerpts of them. If a compaction has
+ * deleted one, it starts again with the new segments, which hold the same rows.
  */
 public final class TableReader implements LogListener {
   private static final long CLEANING_INTERVAL_MILLIS = 1_000;
@@ -40,6 +41,8 @@ public final class TableReader implements LogListener {
   private final ReplicatedLog log;
   private final Scheduler mainLoop;
   private final RowCache cache;
+  private final int smallChunkBytes;
+  private final ExcerptProtocol excerptProtocol;
 
   private final Set<Read> activeReads = new LinkedHashSet<>();
 
@@ -67,6 +70,7 @@ public final class TableReader implements LogListener {
     private final BiConsumer<String, Optional<String>> rows;
     private final Runnable onEnd;
     private final SequencedMap<Long, ByteBuffer> contents = new LinkedHashMap<>();
+    private final SequencedMap<Long, ChunkExcerpt> excerpts = new LinkedHashMap<>();
     private final Set<Long> missingChunkIds = new LinkedHashSet<>();
     private final long startMillis = log.getState().getTimeMillis();
     private @Nullable RowSearch search;
@@ -93,6 +97,7 @@ public final class TableReader implements LogListener {
           id -> Optional.ofNullable(readsByChunkId.get(id)).ifPresent(all -> all.remove(this)));
       missingChunkIds.clear();
       contents.clear();
+      excerpts.clear();
     }
 
     /** A table that has been dropped has no rows. */
@@ -106,30 +111,49 @@ public final class TableReader implements LogListener {
       RowSearch started =
           new RowSearch(
               cache,
+              smallChunkBytes,
               table.map(found -> found.listSegments(query.endMillis)).orElse(List.of()),
               rows);
       search = started;
       runRound(() -> started.start(query.keys));
     }
 
-    private void runRound(Supplier<List<Long>> round) {
+    private void runRound(Supplier<List<RowSearch.Request>> round) {
       work.execute(
           () -> {
-            List<Long> chunkIds = round.get();
-            mainLoop.execute(() -> loadChunks(chunkIds));
+            List<RowSearch.Request> requests = round.get();
+            mainLoop.execute(() -> loadChunks(requests));
           });
     }
 
-    private void loadChunks(List<Long> chunkIds) {
+    private void loadChunks(List<RowSearch.Request> requests) {
       if (isCancelled) {
         return;
       }
-      if (chunkIds.isEmpty()) {
+      if (requests.isEmpty()) {
         activeReads.remove(this);
         onEnd.run();
       }
-      missingChunkIds.addAll(chunkIds);
-      chunkIds.forEach(chunkId -> requestChunk(chunkId, this));
+      for (RowSearch.Request request : requests) {
+        long chunkId = request.chunkId();
+        missingChunkIds.add(chunkId);
+        if (request.keys().isEmpty()) {
+          requestChunk(chunkId, this);
+        } else {
+          excerptProtocol.requestExcerpt(
+              chunkId, request.keys(), excerpt -> addExcerpt(chunkId, excerpt));
+        }
+      }
+    }
+
+    /** An excerpt for an earlier search can lack keys, which the next round then requests. */
+    private void addExcerpt(long chunkId, Optional<ChunkExcerpt> excerpt) {
+      if (excerpt.isPresent() && missingChunkIds.remove(chunkId)) {
+        excerpts.put(chunkId, excerpt.get());
+        resumeIfComplete();
+      } else if (missingChunkIds.contains(chunkId)) {
+        requestChunk(chunkId, this);
+      }
     }
 
     /** {@code content} is null if the chunk is deleted. */
@@ -143,20 +167,46 @@ public final class TableReader implements LogListener {
         return;
       }
       contents.put(chunkId, content);
+      resumeIfComplete();
+    }
+
+    private void resumeIfComplete() {
       if (missingChunkIds.isEmpty()) {
         RowSearch current = Objects.requireNonNull(search);
         SequencedMap<Long, ByteBuffer> loaded = new LinkedHashMap<>(contents);
+        SequencedMap<Long, ChunkExcerpt> loadedExcerpts = new LinkedHashMap<>(excerpts);
         contents.clear();
-        runRound(() -> current.resume(loaded));
+        excerpts.clear();
+        runRound(() -> current.resume(loaded, loadedExcerpts));
       }
     }
   }
 
-  /** {@code cacheBytes} limits the chunks that stay in memory. */
-  public TableReader(ReplicatedLog log, Scheduler mainLoop, long cacheBytes) {
+  /**
+   * Creates a reader.
+   *
+   * @param searchThread indexes the chunks of which other nodes request excerpts
+   * @param sender sends a message to the reader of a node, and may lose it
+   * @param cacheBytes limits the chunks that stay in memory
+   * @param smallChunkBytes a chunk up to this length is fetched even for one key
+   */
+  public TableReader(
+      ReplicatedLog log,
+      Scheduler mainLoop,
+      Executor searchThread,
+      BiConsumer<Integer, ByteBuffer> sender,
+      long cacheBytes,
+      int smallChunkBytes) {
+    this.smallChunkBytes = smallChunkBytes;
     this.log = log;
     this.mainLoop = mainLoop;
     cache = new RowCache(cacheBytes);
+    excerptProtocol = new ExcerptProtocol(log, mainLoop, searchThread, sender, cache);
+  }
+
+  /** Handles what another node's reader has passed to its sender. */
+  public void receiveMessage(int senderId, WireReader message) {
+    excerptProtocol.receiveMessage(senderId, message);
   }
 
   /** Attaches to the log. Call once. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.dataflow.runtime.DelayTrace;
 import dev.spillway.engine.plan.OutputId;
@@ -137,6 +138,9 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
 
   @Override
   public void onBlock(int senderId, BlockId id, ByteBuffer rows) {}
+
+  @Override
+  public void onTableMessage(int senderId, WireReader message) {}
 
   @Override
   public void onRequest(int senderId, List<ContributionId> ids) {

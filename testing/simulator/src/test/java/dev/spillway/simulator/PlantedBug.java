@@ -105,6 +105,22 @@ enum PlantedBug {
       appendToCall("occursIn", code -> code.pop().iconst_0()),
       "ExactResults: .* of surcharged",
       Scenario.FIRST_JOINED_EVENTS_SEED),
+
+  /** A replica answers that its chunk lacks each requested key. */
+  EXCERPT_LACKS_ROWS(
+      "dataflow.table.ChunkExcerpt",
+      "create",
+      appendToCall(
+          "findChange",
+          code ->
+              code.pop()
+                  .invokestatic(
+                      ClassDesc.of("java.util.Optional"),
+                      "empty",
+                      MethodTypeDesc.of(ClassDesc.of("java.util.Optional")))),
+      "CurrentRows|ExactResults",
+      Scenario.FIRST_KEYED_TABLE_SEED),
+
   /** A restarted voter resumes without hearing from enough other disks. */
   STALE_VOTER(
       "log.consensus.LogComparison",
