@@ -19,5 +19,5 @@ belonged to which concern, and any class could call any other. But one package a
 
 ## Check
 
-Fourteen simulator seeds, at least one of each schema, wrote the same log byte for byte before and after the moves, the split and the renames. `PlantedBug` names classes and methods
+Fourteen simulator seeds, at least one of each seed range, wrote the same log byte for byte before and after the moves, the split and the renames. `PlantedBug` names classes and methods
 in strings, so the compiler does not notice a move: run `PlantedBugTest` after one.
