@@ -19,6 +19,12 @@ public record Column(String name, Type type, List<String> dictionary) {
   /** Five times the promised standard error, so that a correct estimate never fails a run. */
   private static final double MAX_COUNT_ERROR = 0.05;
 
+  /**
+   * Two values that select the same register count once. Among 10 to 40 values that happens twice or
+   * more in some group of about every tenth run, and four times in practically none.
+   */
+  private static final int MAX_FURTHER_COLLISION_COUNT = 2;
+
   private static final double MAX_PERCENTILE_ERROR = 0.01;
   private static final HexFormat HEX = HexFormat.of();
 
@@ -98,7 +104,10 @@ public record Column(String name, Type type, List<String> dictionary) {
     // The further unit allows for rounding.
     double tolerance =
         switch (type) {
-          case APPROXIMATE_COUNT -> MAX_COUNT_ERROR * expected + 1;
+          case APPROXIMATE_COUNT ->
+              MAX_COUNT_ERROR * expected
+                  + 1
+                  + (actual < expected ? Math.min(expected / 4, MAX_FURTHER_COLLISION_COUNT) : 0);
           case APPROXIMATE_PERCENTILE -> MAX_PERCENTILE_ERROR * expected + 1;
           default -> 0;
         };
