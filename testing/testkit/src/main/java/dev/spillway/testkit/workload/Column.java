@@ -20,8 +20,8 @@ public record Column(String name, Type type, List<String> dictionary) {
   private static final double MAX_COUNT_ERROR = 0.05;
 
   /**
-   * Two values that select the same register count once. Among 10 to 40 values that happens twice or
-   * more in some group of about every tenth run, and four times in practically none.
+   * Two values that select the same register count once. Among 10 to 40 values that happens twice
+   * or more in some group of about every tenth run, and four times in practically none.
    */
   private static final int MAX_FURTHER_COLLISION_COUNT = 2;
 
