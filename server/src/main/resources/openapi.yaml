@@ -475,6 +475,33 @@ paths:
           application/json:
             schema: {$ref: "#/components/schemas/RetentionLimits"}
       responses: *retentionResponses
+  /v1/upgrade:
+    get:
+      operationId: getUpgrade
+      summary: Read the feature level, and the release of each process
+      x-right: read
+      responses:
+        "200":
+          description: The nodes, and the launchers and workers that are connected to the node that answers.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Upgrade"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: commitFeatureLevel
+      summary: Commit the next feature level, after which no process can go back to an older release
+      description: It gets status 409 while a node is down, or a process lacks the level.
+      x-right: admin
+      parameters:
+        - $ref: "#/components/parameters/ifMatch"
+      requestBody:
+        required: true
+        content: &featureLevelContent
+          application/json:
+            schema: {type: object, required: [feature_level], properties: {feature_level: {type: integer}}}
+      responses:
+        "200": {description: The cluster is at that level., content: *featureLevelContent}
+        default: {$ref: "#/components/responses/Error"}
   /v1/backups:
     post:
       operationId: startBackup
@@ -796,6 +823,7 @@ components:
         sequencer_leader: {type: [integer, "null"]}
         plan: {$ref: "#/components/schemas/Plan"}
         plan_epoch: {$ref: "#/components/schemas/Count"}
+        feature_level: {type: integer}
         worker_count: {$ref: "#/components/schemas/Count"}
         key_group_count: {$ref: "#/components/schemas/Count"}
         event_count: {$ref: "#/components/schemas/Count"}
@@ -898,6 +926,7 @@ components:
         state: {type: string, enum: [live, draining, down]}
         since: {$ref: "#/components/schemas/Time"}
         zone: {type: [string, "null"]}
+        version: {type: [string, "null"], description: The release with which the node last joined.}
         voter: {type: boolean}
         http_address: {type: string}
         kafka_address: {type: string}
@@ -909,6 +938,24 @@ components:
         ramp_step:
           {type: integer, minimum: 0, maximum: 5, description: Below 5 while a slow or returning node has only part of its work.}
         overload_reason: {type: [string, "null"]}
+    Upgrade:
+      type: object
+      required: [feature_level, next_feature_level, refusal_reason, processes]
+      properties:
+        feature_level: {type: integer}
+        next_feature_level: {type: [integer, "null"], description: Null unless a process supports it.}
+        refusal_reason: {type: [string, "null"], description: Why the next level cannot be committed yet.}
+        processes:
+          type: array
+          items:
+            type: object
+            required: [role, name, version, min_feature_level, max_feature_level]
+            properties:
+              role: {enum: [node, launcher, worker]}
+              name: {type: string, description: "A node's id, or the host of launchers or workers."}
+              version: {type: string}
+              min_feature_level: {type: integer}
+              max_feature_level: {type: integer}
     RetentionLimits:
       type: object
       properties:

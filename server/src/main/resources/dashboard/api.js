@@ -1,6 +1,6 @@
 /**
  * @typedef {{id: number, state: string, voter: boolean, http_address: string, worker_count: number,
- *   backlog_ms: number, disk_full: boolean, overload_reason: string | null}} NodeStatus
+ *   backlog_ms: number, disk_full: boolean, overload_reason: string | null, version: string | null}} NodeStatus
  * @typedef {{name: string, delay_ms: number, refusal_reason: string | null, stored_bytes: number | null,
  *   skipped_change_count: number | null}} TableStatus
  * @typedef {{client_id: string, rejected_batch_count: number, last_time: string}} RejectedClient

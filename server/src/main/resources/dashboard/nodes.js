@@ -6,7 +6,7 @@ import { formatDecimal } from "./format.js";
 /** @param {HTMLElement} container @param {Status} status */
 export function renderNodes(container, status) {
   const headerCells = [
-    ...["Node", "State", "Role"].map((title) => createElement("th", "", title)),
+    ...["Node", "State", "Role", "Version"].map((title) => createElement("th", "", title)),
     ...["Workers", "Backlog"].map((title) => createElement("th", "numeric", title)),
   ];
   updateChildren(container, createTable(headerCells, status.nodes.map((node) => createCells(node, status))));
@@ -23,6 +23,7 @@ function createCells(node, status) {
     createElement("td", "", `${node.id} `, createElement("span", "muted code", node.http_address)),
     createElement("td", "", createElement("span", `badge ${node.disk_full ? "error" : node.state}`, state)),
     createElement("td", role === "leader" ? "" : "muted", role),
+    createElement("td", "muted", node.version ?? "–"),
     createElement("td", "numeric", isDown ? "–" : formatDecimal(node.worker_count)),
     createElement("td", "numeric", isDown ? "–" : `${formatDecimal(node.backlog_ms)} ms`),
   ];

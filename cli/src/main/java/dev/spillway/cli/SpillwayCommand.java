@@ -12,6 +12,7 @@ import dev.spillway.cli.client.SkipCommand;
 import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
+import dev.spillway.cli.client.UpgradeCommand;
 import dev.spillway.cli.cluster.ClusterCommand;
 import dev.spillway.cli.cluster.RestoreCommand;
 import dev.spillway.cli.load.DemoCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StandaloneWorkerCommand.class,
       AutoscaleCommand.class,
       DrainCommand.class,
+      UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       LoadCommand.class,

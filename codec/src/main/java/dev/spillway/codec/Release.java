@@ -15,6 +15,9 @@ public record Release(String version, int minLevel, int maxLevel) {
   /** See "Add a feature level" in docs/development.md. */
   public static final Release CURRENT = new Release("0.7.0", FIRST_LEVEL, 1);
 
+  /** Stands for each release that has registered a node without naming itself. */
+  public static final Release WITHOUT_LEVELS = new Release("0.6.0", FIRST_LEVEL, FIRST_LEVEL);
+
   private static final int MAX_VERSION_LENGTH = 64;
 
   public boolean supportsLevel(int level) {
@@ -35,6 +38,15 @@ public record Release(String version, int minLevel, int maxLevel) {
                 clusterLevel > maxLevel
                     ? "install a newer release"
                     : "install an older release, and run 'spillway upgrade' with it first"));
+  }
+
+  /** Returns why the process with this release keeps its cluster from committing {@code level}. */
+  public Optional<String> findUpgradeRefusalReason(String processName, int level) {
+    return supportsLevel(level)
+        ? Optional.empty()
+        : Optional.of(
+            "%s runs release %s, which supports only %s; restart it with the new release"
+                .formatted(processName, version, describeLevels()));
   }
 
   /** Returns "level 1" or "levels 1 to 2". */

@@ -110,7 +110,8 @@ public final class Dataflow {
     exchange =
         new Exchange(
             (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
-            config.maxMessageBytes());
+            config.maxMessageBytes(),
+            () -> log.getState().getFeatureLevels().getCommittedLevel());
     tables =
         new TableReader(
             log,

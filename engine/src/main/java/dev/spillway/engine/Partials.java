@@ -35,12 +35,13 @@ public final class Partials {
         .reduce(0, Math::max);
   }
 
-  static ByteBuffer encode(long recordCount, List<EncodedState> sections) {
+  static ByteBuffer encode(int featureLevel, long recordCount, List<EncodedState> sections) {
     int capacity = 32;
     for (EncodedState section : sections) {
       capacity += section.getMaxEncodedBytes();
     }
-    WireWriter writer = new WireWriter(capacity).writeByte(Format.PARTIAL.getVersion());
+    int version = Format.PARTIAL.getVersion(featureLevel);
+    WireWriter writer = new WireWriter(capacity).writeByte(version);
     return writer.writeVarLong(recordCount).writeList(sections, EncodedState::writeTo).toBuffer();
   }
 

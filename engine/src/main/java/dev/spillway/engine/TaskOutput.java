@@ -177,7 +177,7 @@ final class TaskOutput {
     sections.addAll(deadLetterSections);
     return byteCount > limits.partialBytes()
         ? ByteBuffer.allocate(0)
-        : Partials.encode(recordCount, sections);
+        : Partials.encode(plan.featureLevel(), recordCount, sections);
   }
 
   private long getRowBytes(int viewIndex) {

@@ -1,5 +1,7 @@
 package dev.spillway.log;
 
+import dev.spillway.codec.Release;
+import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.Consensus;
 import dev.spillway.log.consensus.identity.PeerDirectory;
@@ -7,10 +9,11 @@ import dev.spillway.log.consensus.message.FeedEnvelope;
 import dev.spillway.log.consensus.message.FeedMessage;
 import dev.spillway.log.replication.ChunkReplicator;
 import dev.spillway.log.state.SequencerState;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.SequencerEntry;
+import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.membership.Membership;
+import dev.spillway.log.state.membership.UnsupportedLevelException;
 import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -38,6 +41,7 @@ final class FeedFollower {
   private static final Logger LOGGER = LoggerFactory.getLogger(FeedFollower.class);
 
   private final int nodeId;
+  private final Release release;
   private final LogEnvironment environment;
   private final PeerDirectory peers;
   private final Consensus consensus;
@@ -52,17 +56,19 @@ final class FeedFollower {
   private List<Integer> voterIds = List.of();
   private boolean areVotersSettled;
   private boolean hasRegistered;
+  private int featureLevel;
   private volatile int incarnation;
 
   FeedFollower(
-      int nodeId,
+      LogConfig config,
       LogEnvironment environment,
       PeerDirectory peers,
       Consensus consensus,
       LeaderLink link,
       InputAppender appender,
       ChunkReplicator replicator) {
-    this.nodeId = nodeId;
+    nodeId = config.nodeId();
+    release = config.release();
     this.environment = environment;
     this.peers = peers;
     this.consensus = consensus;
@@ -117,6 +123,10 @@ final class FeedFollower {
         apply(SequencerEntry.decode(entry));
       }
     }
+    // An older state may have a level that the cluster has since left.
+    if (message.entryCount() == state.getEntryCount() && !state.admitsRelease(release)) {
+      throw new UnsupportedLevelException(release, featureLevel);
+    }
     // An older state may still hold a drain that has been revoked.
     if (message.entryCount() == state.getEntryCount()
         && state.getNodes().isDrained(nodeId)
@@ -139,6 +149,7 @@ final class FeedFollower {
 
   private void installSnapshot(ByteBuffer snapshot) {
     state = SequencerState.decodeSnapshot(snapshot);
+    followFeatureLevel();
     reset("the node fell too far behind the sequencer");
     finishUpdate();
   }
@@ -147,6 +158,7 @@ final class FeedFollower {
     EntryEffects effects =
         new EntryEffects(incarnation, appender, link, environment.clock().getMonotonicMillis());
     state.apply(entry, effects);
+    followFeatureLevel();
     effects.completeProposals();
     if (incarnation != 0 && state.getNodes().findLive(incarnation).isEmpty()) {
       reset("the node was suspected of failure");
@@ -160,7 +172,6 @@ final class FeedFollower {
     clusterTime.recordEntry(state.getTimeMillis(), environment.clock().getMonotonicMillis());
     appender.recordEntryTime(state.getTimeMillis());
 
-    checkFeatureLevel();
     if (state.getMembership().getEpoch() != membership.getEpoch()) {
       updateMembership();
       listeners.forEach(LogListener::onMembershipChanged);
@@ -168,11 +179,15 @@ final class FeedFollower {
     listeners.forEach(LogListener::onEntryApplied);
   }
 
-  /** The sequencer would refuse this node, which could also misread the entries that follow. */
-  private void checkFeatureLevel() {
-    Optional<String> reason = state.findFeatureRefusalReason(FeatureRange.SUPPORTED);
-    if (reason.isPresent()) {
-      throw new IllegalStateException(reason.get());
+  private void followFeatureLevel() {
+    FeatureLevels levels = state.getFeatureLevels();
+    if (levels.getCommittedLevel() != featureLevel) {
+      state.checkLevelNotAbove(release);
+      if (incarnation != 0) {
+        LOGGER.info("the cluster has committed feature level {}", levels.getCommittedLevel());
+      }
+      featureLevel = levels.getCommittedLevel();
+      listeners.forEach(listener -> listener.onFeatureLevel(featureLevel));
     }
   }
 

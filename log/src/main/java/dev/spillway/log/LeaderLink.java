@@ -12,7 +12,6 @@ import dev.spillway.log.consensus.message.NodePhase;
 import dev.spillway.log.consensus.message.VoterStatus;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.Proposal;
@@ -279,6 +278,6 @@ final class LeaderLink {
             .findByNodeId(config.nodeId())
             .map(Member::incarnation)
             .orElse(0);
-    return Optional.of(new Registration(previous, config.addresses(), FeatureRange.SUPPORTED));
+    return Optional.of(new Registration(previous, config.addresses(), config.release()));
   }
 }

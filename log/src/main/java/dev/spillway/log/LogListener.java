@@ -14,6 +14,9 @@ public interface LogListener {
    */
   default void onReset() {}
 
+  /** Called first for an entry or a snapshot with a new feature level, and for the first one. */
+  default void onFeatureLevel(int level) {}
+
   /** Called for the input of every node, after the whole entry is applied. */
   default void onInputCommitted(Slice slice, SliceInput unit, InputChunk chunk) {}
 

@@ -128,7 +128,7 @@ public final class ReplicatedLog {
     link.setInputDelay(appender::getOldestPendingMillis);
     results =
         new ResultCommitter(environment.clock(), link, store, replicator, stages, this::getState);
-    follower = new FeedFollower(nodeId, environment, peers, consensus, link, appender, replicator);
+    follower = new FeedFollower(config, environment, peers, consensus, link, appender, replicator);
   }
 
   /**

@@ -1,10 +1,14 @@
 package dev.spillway.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -69,5 +73,28 @@ abstract class ClientCommand implements Callable<Integer> {
     PrintWriter errorOutput = spec.commandLine().getErr();
     errorOutput.println(message);
     errorOutput.flush();
+  }
+
+  static Function<JsonNode, List<String>> selectFields(String... fields) {
+    return item -> List.of(fields).stream().map(field -> item.path(field).asText("-")).toList();
+  }
+
+  final void printTable(
+      List<String> header, JsonNode items, Function<JsonNode, List<String>> toRow) {
+    if (items.isEmpty()) {
+      return;
+    }
+    List<List<String>> rows = new ArrayList<>(List.of(header));
+    items.forEach(item -> rows.add(toRow.apply(item)));
+    StringBuilder format = new StringBuilder();
+    for (int column = 0; column < header.size(); column++) {
+      int index = column;
+      int width = rows.stream().mapToInt(row -> row.get(index).length()).max().orElseThrow();
+      format.append("%-").append(width + 2).append('s');
+    }
+    getOutput().println();
+    rows.forEach(
+        row ->
+            getOutput().println(String.format(format.toString(), row.toArray()).stripTrailing()));
   }
 }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,13 +23,15 @@ public final class StatusCommand extends ClientCommand {
     JsonNode leader = status.path("sequencer_leader");
     getOutput()
         .printf(
-            "plan %s (epoch %s), %s workers, sequencer leader %s%n",
+            "plan %s (epoch %s), %s workers, sequencer leader %s, feature level %s%n",
             status.path("plan").asText(),
             status.path("plan_epoch"),
             status.path("worker_count"),
-            leader.isNull() ? "unknown" : "node " + leader);
+            leader.isNull() ? "unknown" : "node " + leader,
+            status.path("feature_level"));
     printTable(
-        List.of("NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA", "ZONE"),
+        List.of(
+            "NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA", "ZONE", "VERSION"),
         status.path("nodes"),
         selectFields(
             "id",
@@ -40,7 +41,8 @@ public final class StatusCommand extends ClientCommand {
             "backlog_ms",
             "http_address",
             "kafka_address",
-            "zone"));
+            "zone",
+            "version"));
     status
         .at("/placement/warnings")
         .forEach(warning -> getOutput().println("placement: " + warning.asText()));
@@ -136,28 +138,5 @@ public final class StatusCommand extends ClientCommand {
         String.join(" > ", load.path("stages").valueStream().map(JsonNode::asText).toList())
             + (load.path("loading_state").asBoolean() ? " (loading state)" : ""));
     return cells;
-  }
-
-  private static Function<JsonNode, List<String>> selectFields(String... fields) {
-    return item -> List.of(fields).stream().map(field -> item.path(field).asText("-")).toList();
-  }
-
-  private void printTable(
-      List<String> header, JsonNode items, Function<JsonNode, List<String>> toRow) {
-    if (items.isEmpty()) {
-      return;
-    }
-    List<List<String>> rows = new ArrayList<>(List.of(header));
-    items.forEach(item -> rows.add(toRow.apply(item)));
-    StringBuilder format = new StringBuilder();
-    for (int column = 0; column < header.size(); column++) {
-      int index = column;
-      int width = rows.stream().mapToInt(row -> row.get(index).length()).max().orElseThrow();
-      format.append("%-").append(width + 2).append('s');
-    }
-    getOutput().println();
-    rows.forEach(
-        row ->
-            getOutput().println(String.format(format.toString(), row.toArray()).stripTrailing()));
   }
 }

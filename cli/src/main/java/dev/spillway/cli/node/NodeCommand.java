@@ -5,6 +5,7 @@ import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
 import dev.spillway.server.config.Settings;
 import dev.spillway.server.node.ClassArchive;
+import dev.spillway.server.node.FeatureLevelFile;
 import dev.spillway.server.node.Node;
 import dev.spillway.transport.FatalErrors;
 import java.io.IOException;
@@ -30,7 +31,7 @@ import picocli.CommandLine.Option;
     exitCodeList = {
       "0:The node was drained and has left the cluster.",
       "1:A port or the data directory is not available.",
-      "2:The configuration or a SQL file is invalid.",
+      "2:The configuration or a SQL file is invalid, or the data directory needs a newer release.",
       "70:An internal error. Start the node again.",
       "143:SIGTERM, after a graceful shutdown."
     })
@@ -96,6 +97,7 @@ public final class NodeCommand implements Callable<Integer> {
             .overrideFiles(Settings.SQL_FILES, sqlFiles)
             .load();
     NodeConfig config = NodeConfig.read(configuration, isRecoveryForced);
+    new FeatureLevelFile(config.dataDirectory()).checkLevel();
     if (isCheckOnly) {
       new StartupScripts(config)
           .checkFiles(!Files.exists(config.dataDirectory().resolve(Node.RAFT_DIRECTORY)))

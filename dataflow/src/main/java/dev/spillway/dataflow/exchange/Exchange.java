@@ -6,6 +6,7 @@ import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /** The wire protocol between the nodes that hold contributions and those that merge them. */
 public final class Exchange {
@@ -13,6 +14,7 @@ public final class Exchange {
 
   private final Sender network;
   private final int maxMessageBytes;
+  private final IntSupplier featureLevel;
 
   private enum Kind {
     PUSH,
@@ -56,7 +58,8 @@ public final class Exchange {
     void onTableMessage(int senderId, WireReader message);
   }
 
-  public Exchange(Sender network, int maxMessageBytes) {
+  public Exchange(Sender network, int maxMessageBytes, IntSupplier featureLevel) {
+    this.featureLevel = featureLevel;
     this.network = network;
     this.maxMessageBytes = maxMessageBytes;
   }
@@ -149,7 +152,8 @@ public final class Exchange {
     network.send(nodeId, parts.toArray(ByteBuffer[]::new));
   }
 
-  private static WireWriter startMessage(Kind kind) {
-    return new WireWriter().writeByte(Format.EXCHANGE_MESSAGE.getVersion()).writeEnum(kind);
+  private WireWriter startMessage(Kind kind) {
+    int version = Format.EXCHANGE_MESSAGE.getVersion(featureLevel.getAsInt());
+    return new WireWriter().writeByte(version).writeEnum(kind);
   }
 }

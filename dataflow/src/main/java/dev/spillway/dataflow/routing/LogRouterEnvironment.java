@@ -41,6 +41,11 @@ record LogRouterEnvironment(ReplicatedLog log) implements RouterEnvironment {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return log.getState().getFeatureLevels().getCommittedLevel();
+  }
+
+  @Override
   public int getPeerWorkerCount() {
     return getMembership().getLiveMembers().stream()
         .filter(member -> member.incarnation() != getIncarnation())

@@ -81,6 +81,7 @@ public final class Router implements JobRunner {
   private final List<RemoteLauncher> remoteLaunchers = new ArrayList<>();
   private Catalog catalog = Catalog.EMPTY;
   private Membership membership = Membership.EMPTY;
+  private int featureLevel;
   private LauncherRequest.Configure launcherConfiguration = LauncherRequest.Configure.EMPTY;
   private CpuSet nodeCpus = CpuSet.UNKNOWN;
   private long lastTickNanos;
@@ -244,10 +245,13 @@ public final class Router implements JobRunner {
 
   @SuppressWarnings("ReferenceEquality") // Both are immutable and replaced on change.
   private void followCluster() {
-    if (catalog != cluster.getCatalog() || membership != cluster.getMembership()) {
+    if (catalog != cluster.getCatalog()
+        || membership != cluster.getMembership()
+        || featureLevel != cluster.getFeatureLevel()) {
+      featureLevel = cluster.getFeatureLevel();
       catalog = cluster.getCatalog();
       membership = cluster.getMembership();
-      plans.deploy(catalog);
+      plans.deploy(catalog, featureLevel);
       assignExecutors();
       launcherConfiguration =
           new LauncherRequest.Configure(
@@ -255,7 +259,7 @@ public final class Router implements JobRunner {
               membership.getLiveMembers().stream()
                   .map(node -> node.addresses().internal())
                   .toList(),
-              PlanRegistry.getTablePlans(catalog));
+              PlanRegistry.getTablePlans(catalog, featureLevel));
     }
     List<Long> ownedWorkerIds = cluster.getIncarnation() == 0 ? null : pool.listWorkerIds();
     for (var iterator = remoteLaunchers.iterator(); iterator.hasNext(); ) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.dataflow.runtime.DelayTrace;
@@ -23,7 +24,8 @@ class ExchangeTest implements Exchange.Sender, Exchange.Receiver {
   private final List<Contribution> pushed = new ArrayList<>();
   private final List<Contribution> backups = new ArrayList<>();
   private final List<ContributionId> requested = new ArrayList<>();
-  private final Exchange exchange = new Exchange(this, MAX_MESSAGE_BYTES);
+  private final Exchange exchange =
+      new Exchange(this, MAX_MESSAGE_BYTES, Release.CURRENT::maxLevel);
 
   @Test
   void smallContributionsShareOneMessage() {

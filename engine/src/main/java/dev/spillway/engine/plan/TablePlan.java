@@ -1,5 +1,6 @@
 package dev.spillway.engine.plan;
 
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
@@ -9,12 +10,21 @@ import java.util.List;
  *
  * @param earlierColumns a record is a dead letter of the table only if it is invalid with each of
  *     these too. So all scans of a slice have all of them
+ * @param featureLevel the level of the slice, by whose rules and formats every executor computes it
  */
 public record TablePlan(
-    TableDefinition table, List<ViewDefinition> views, List<EarlierColumns> earlierColumns) {
+    TableDefinition table,
+    List<ViewDefinition> views,
+    List<EarlierColumns> earlierColumns,
+    int featureLevel) {
   public TablePlan {
     views = List.copyOf(views);
     earlierColumns = List.copyOf(earlierColumns);
+  }
+
+  public TablePlan(
+      TableDefinition table, List<ViewDefinition> views, List<EarlierColumns> earlierColumns) {
+    this(table, views, earlierColumns, Release.CURRENT.minLevel());
   }
 
   public TablePlan(TableDefinition table, List<ViewDefinition> views) {
@@ -23,7 +33,11 @@ public record TablePlan(
 
   /** Returns the plan of a scan for some of the views. */
   public TablePlan withViews(List<ViewDefinition> selectedViews) {
-    return new TablePlan(table, selectedViews, earlierColumns);
+    return new TablePlan(table, selectedViews, earlierColumns, featureLevel);
+  }
+
+  public TablePlan withFeatureLevel(int level) {
+    return level == featureLevel ? this : new TablePlan(table, views, earlierColumns, level);
   }
 
   /** Returns how many of the table's columns are declared for {@code view}. */
@@ -49,7 +63,7 @@ public record TablePlan(
     writer.writeByte(PlanEncoding.VERSION);
     table.writeTo(writer);
     writer.writeList(views, ViewDefinition::writeTo);
-    writer.writeList(earlierColumns, EarlierColumns::writeTo);
+    writer.writeList(earlierColumns, EarlierColumns::writeTo).writeVarInt(featureLevel);
   }
 
   public static TablePlan readFrom(WireReader reader) {
@@ -60,6 +74,7 @@ public record TablePlan(
     return new TablePlan(
         TableDefinition.readFrom(reader),
         reader.readList(ViewDefinition::readFrom),
-        reader.getVersion() > 2 ? reader.readList(EarlierColumns::readFrom) : List.of());
+        reader.getVersion() > 2 ? reader.readList(EarlierColumns::readFrom) : List.of(),
+        reader.getVersion() > 3 ? reader.readVarInt() : Release.FIRST_LEVEL);
   }
 }

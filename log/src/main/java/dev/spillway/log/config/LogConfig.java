@@ -1,5 +1,6 @@
 package dev.spillway.log.config;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.transport.Address;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
  */
 public record LogConfig(
     int nodeId,
+    Release release,
     NodeAddresses addresses,
     Map<Integer, Address> seeds,
     ClusterSettings settings,
@@ -91,6 +93,7 @@ public record LogConfig(
       int nodeId, NodeAddresses addresses, Map<Integer, Address> seeds) {
     return new LogConfig(
         nodeId,
+        Release.CURRENT,
         addresses,
         seeds,
         ClusterSettings.forNodeCount(seeds.size()),

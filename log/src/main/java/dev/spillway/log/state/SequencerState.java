@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.codec.Format;
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -15,7 +16,6 @@ import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.chunk.JarTable;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.FieldCodecs;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.Proposal;
@@ -26,6 +26,7 @@ import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.membership.KeyGroupOwners;
 import dev.spillway.log.state.membership.Membership;
 import dev.spillway.log.state.membership.NodeTable;
+import dev.spillway.log.state.membership.UnsupportedLevelException;
 import dev.spillway.log.state.producer.Deduplication;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.time.ExpiryClock;
@@ -155,11 +156,21 @@ public final class SequencerState {
     return featureLevels;
   }
 
-  /** Returns why a node with {@code features} cannot join. The first node always can. */
-  public Optional<String> findFeatureRefusalReason(FeatureRange features) {
+  /** Returns whether a node of {@code release} can register. The first node always can. */
+  public boolean admitsRelease(Release release) {
     return nodes.getLastIncarnation() == 0
-        ? Optional.empty()
-        : featureLevels.findRefusalReason(features);
+        || release.supportsLevel(featureLevels.getCommittedLevel());
+  }
+
+  /**
+   * Throws if the feature level is above those of {@code ownRelease}. That release may have applied
+   * the latest entry by the wrong rules, so nothing of this state may be used, stored or sent.
+   */
+  public void checkLevelNotAbove(Release ownRelease) {
+    int level = featureLevels.getCommittedLevel();
+    if (level > ownRelease.maxLevel()) {
+      throw new UnsupportedLevelException(ownRelease, level);
+    }
   }
 
   public NodeTable getNodes() {
@@ -243,7 +254,10 @@ public final class SequencerState {
    * number of {@code seeds}, so each seed can compute its share.
    */
   public void startRestoredCluster(long newClusterId, Map<Integer, Address> seeds, long nowMillis) {
-    getMembership().getMembers().forEach(old -> deduplication.getMemory().removeNode(old.nodeId()));
+    for (Member old : getMembership().getMembers()) {
+      deduplication.getMemory().removeNode(old.nodeId());
+      featureLevels.removeNode(old.nodeId());
+    }
     nodes.replaceMembers(seeds, nowMillis);
     chunks.assignReplicas(seeds.keySet().stream().sorted().toList());
     results.resetBudget(seeds.size());
@@ -391,6 +405,7 @@ public final class SequencerState {
     return switch (decoded) {
       case Command.Initialize command -> initialize(command);
       case Command.Register command -> registerNode(command);
+      case Command.SetFeatureLevel(int level) -> new LevelUpgrade(this).commitLevel(level);
       case Command.SkipLostIds() -> {
         nodes.skipLostIds();
         yield true;
@@ -542,12 +557,12 @@ public final class SequencerState {
     boolean isFirstNode = nodes.getLastIncarnation() == 0;
     boolean isRegistered =
         clusterId != 0
-            && findFeatureRefusalReason(command.features()).isEmpty()
+            && admitsRelease(command.release())
             && nodes.register(command, timeMillis, entryVersion);
     if (isRegistered) {
       chunks.revokeMarks(command.nodeId());
       if (entryVersion > 8) {
-        featureLevels.addNode(command.nodeId(), command.features(), isFirstNode);
+        featureLevels.addNode(command.nodeId(), command.release(), isFirstNode);
       }
     }
     return isRegistered;
@@ -615,7 +630,8 @@ public final class SequencerState {
   }
 
   public ByteBuffer encodeSnapshot() {
-    WireWriter writer = new WireWriter(1 << 12).writeByte(Format.SEQUENCER_SNAPSHOT.getVersion());
+    int version = Format.SEQUENCER_SNAPSHOT.getVersion(featureLevels.getCommittedLevel());
+    WireWriter writer = new WireWriter(1 << 12).writeByte(version);
     writer.writeByte(entryVersion).writeLong(clusterId);
     writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(input.getEventCount());
     expiry.writeTimes(writer);

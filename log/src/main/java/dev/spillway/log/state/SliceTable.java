@@ -1,5 +1,6 @@
 package dev.spillway.log.state;
 
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -10,7 +11,6 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.catalog.SlicePlanCodec;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.window.OutputProgress;
@@ -179,7 +179,7 @@ final class SliceTable {
               reader.readVarLong(),
               reader.readVarLong(),
               isVersion3 || reader.readBoolean(),
-              reader.getVersion() > 8 ? reader.readVarInt() : FeatureRange.FIRST_LEVEL);
+              reader.getVersion() > 8 ? reader.readVarInt() : Release.FIRST_LEVEL);
       slice.withWatermark(reader.getVersion() > 8 ? reader.readVarLong() : 0);
       reader.readList(InputChunk::readFrom).forEach(slice::add);
       addSlice(slice);

@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Expression;
@@ -12,7 +13,6 @@ import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.IntervalId;
 import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.log.state.command.ProducerKey;
@@ -44,15 +44,15 @@ public final class SequencerFixture {
   private int incarnation = 1;
 
   public SequencerFixture(ViewDefinition... views) {
-    this(FeatureRange.SUPPORTED, views);
+    this(Release.CURRENT, views);
   }
 
-  SequencerFixture(FeatureRange features, ViewDefinition... views) {
+  SequencerFixture(Release release, ViewDefinition... views) {
     Address address = new Address("localhost", 1);
     applyAsLeader(new Command.Initialize(1, new ClusterSettings(2, 2, 60_000, 1 << 20), List.of()));
     applyAsLeader(
         new Command.Register(
-            0, 1, 0, new NodeAddresses(address, address, address), false, features));
+            0, 1, 0, new NodeAddresses(address, address, address), false, release));
     setViews(views);
   }
 

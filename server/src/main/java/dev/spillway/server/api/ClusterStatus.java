@@ -1,5 +1,6 @@
 package dev.spillway.server.api;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.UnavailableData;
@@ -29,6 +30,7 @@ public record ClusterStatus(
     long timeMillis,
     boolean isReshaped,
     long planEpoch,
+    int featureLevel,
     int workerCount,
     long eventCount,
     long deadLetterCount,
@@ -105,5 +107,10 @@ public record ClusterStatus(
    * @param eventCount the events that the node's current incarnation has ingested
    */
   public record NodeStatus(
-      Member member, boolean isVoter, boolean isDiskFull, NodeReport report, long eventCount) {}
+      Member member,
+      Optional<Release> release,
+      boolean isVoter,
+      boolean isDiskFull,
+      NodeReport report,
+      long eventCount) {}
 }

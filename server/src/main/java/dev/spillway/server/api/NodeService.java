@@ -92,6 +92,8 @@ public interface NodeService {
 
   BackupService getBackups();
 
+  UpgradeService getUpgrades();
+
   /**
    * Returns the lags of Kafka consumer groups, computed on {@code executor}.
    *

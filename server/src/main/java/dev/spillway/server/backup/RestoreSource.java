@@ -1,11 +1,14 @@
 package dev.spillway.server.backup;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.Release;
 import dev.spillway.log.backup.ChunkFileIndex;
 import dev.spillway.log.backup.ChunkFileIndex.ChunkFile;
 import dev.spillway.log.consensus.store.StoredLog;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.command.ProposalId;
+import dev.spillway.log.state.membership.UnsupportedLevelException;
+import dev.spillway.server.node.FeatureLevelFile;
 import dev.spillway.server.node.Node;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.ReadOnlyDisk;
@@ -95,6 +98,7 @@ public final class RestoreSource {
       if (!Files.isDirectory(directory.resolve(Node.RAFT_DIRECTORY))) {
         throw new IOException(directory + " is not the data directory of a node");
       }
+      new FeatureLevelFile(directory).checkLevel();
       Optional<StoredLog> log = readLog(directory);
       if (log.isPresent() && !logs.isEmpty()) {
         checkSameCluster(directory, log.get().getState(), logs.getFirst().getState());
@@ -137,13 +141,15 @@ public final class RestoreSource {
 
   static SequencerState decodeSnapshot(ByteBuffer snapshot, String origin) throws IOException {
     try {
-      return SequencerState.decodeSnapshot(snapshot);
-    } catch (FormatException e) {
+      SequencerState state = SequencerState.decodeSnapshot(snapshot);
+      state.checkLevelNotAbove(Release.CURRENT);
+      return state;
+    } catch (FormatException | UnsupportedLevelException e) {
       throw createFormatError(origin, e);
     }
   }
 
-  static IOException createFormatError(String origin, FormatException cause) {
+  static IOException createFormatError(String origin, RuntimeException cause) {
     return new IOException(
         origin + " cannot be read by this release: " + cause.getMessage(), cause);
   }

@@ -1,5 +1,6 @@
 package dev.spillway.server.config;
 
+import dev.spillway.codec.Release;
 import dev.spillway.dataflow.DataflowConfig;
 import dev.spillway.dataflow.routing.RouterConfig;
 import dev.spillway.log.config.LogConfig;
@@ -68,6 +69,7 @@ public record NodeConfig(
         configuration.get(Settings.MAX_UDF_POOLS, DEFAULT_MAX_UDF_POOLS),
         new LogConfig(
             nodeId,
+            Release.CURRENT,
             listeners.advertised(),
             indexByNodeId(process.seeds()),
             readClusterSettings(configuration, process.seeds().size()),

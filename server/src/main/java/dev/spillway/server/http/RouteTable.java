@@ -19,6 +19,7 @@ import dev.spillway.server.http.cluster.RevisionApi;
 import dev.spillway.server.http.cluster.SkipApi;
 import dev.spillway.server.http.cluster.StatusApi;
 import dev.spillway.server.http.cluster.TimelineApi;
+import dev.spillway.server.http.cluster.UpgradeApi;
 import dev.spillway.server.http.ingest.IngestApi;
 import dev.spillway.server.http.ingest.RowApi;
 import dev.spillway.server.http.protocol.AccessControl;
@@ -212,6 +213,12 @@ final class RouteTable {
             ADMIN,
             RetentionApi.MAX_BODY_BYTES,
             revisions.guard(retention::setRetention)),
+        forGet("/v1/upgrade", READ, new UpgradeApi(node)::getProgress),
+        forPost(
+            "/v1/upgrade",
+            ADMIN,
+            UpgradeApi.MAX_BODY_BYTES,
+            revisions.guard(new UpgradeApi(node)::commitLevel)),
         forPost("/v1/backups", ADMIN, MAX_IGNORED_BODY_BYTES, backups::startBackup),
         forPost("/v1/backups/{id}/chunks", ADMIN, BackupApi.MAX_BODY_BYTES, backups::readChunks),
         Route.forDelete("/v1/backups/{id}", ADMIN, backups::endBackup),

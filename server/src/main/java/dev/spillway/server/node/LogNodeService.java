@@ -25,6 +25,7 @@ import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.api.Revision;
+import dev.spillway.server.api.UpgradeService;
 import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.catalog.CatalogService;
 import dev.spillway.server.kafka.group.GroupLags;
@@ -33,6 +34,7 @@ import dev.spillway.server.log.LogAccess;
 import dev.spillway.server.streams.LogResultStreams;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.transport.Scheduler;
+import dev.spillway.transport.netty.ReleaseGate;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -59,6 +61,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final TableReader tables;
   private final ResultStreams results;
   private final BackupService backups;
+  private final ReleaseGate releaseGate;
   private final ProducerRejections rejections = new ProducerRejections();
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
@@ -76,7 +79,9 @@ final class LogNodeService implements NodeService, LogListener {
       LogAccess access,
       CatalogService catalogs,
       Dataflow dataflow,
+      ReleaseGate releaseGate,
       PrometheusRegistry registry) {
+    this.releaseGate = releaseGate;
     this.log = log;
     this.access = access;
     this.catalogs = catalogs;
@@ -148,6 +153,7 @@ final class LogNodeService implements NodeService, LogListener {
     return isStopping
         ? Optional.of("the node is shutting down")
         : log.getUnreadyReason()
+            .map(this::addReleaseRefusal)
             .or(() -> nodeUnreadyReason)
             .or(() -> Optional.of("the node is draining").filter(_ -> log.isHandingOverInput()));
   }
@@ -207,6 +213,14 @@ final class LogNodeService implements NodeService, LogListener {
     rejections.countNonIdempotentBatch(tableId, clientId);
   }
 
+  private String addReleaseRefusal(String unreadyReason) {
+    return unreadyReason
+        + releaseGate
+            .findRecentRefusalReason()
+            .map(refusal -> "; a connection to another node is refused: " + refusal)
+            .orElse("");
+  }
+
   /** Best effort: the next rejection repeats a lost write. */
   private void shareRejections(Map<String, String> values) {
     var _ = access.submit(new Command.PutValues(values));
@@ -231,6 +245,11 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public BackupService getBackups() {
     return backups;
+  }
+
+  @Override
+  public UpgradeService getUpgrades() {
+    return new LogUpgradeService(access, releaseGate);
   }
 
   @Override

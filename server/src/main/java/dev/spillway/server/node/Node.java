@@ -1,11 +1,11 @@
 package dev.spillway.server.node;
 
-import dev.spillway.codec.Release;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.scaling.NodeHeadroom;
 import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.table.MirrorFeed;
+import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.ResultSpace;
 import dev.spillway.log.config.LogEnvironment;
@@ -31,6 +31,7 @@ import dev.spillway.transport.FileDisk;
 import dev.spillway.transport.Scheduler;
 import dev.spillway.transport.netty.EventLoops;
 import dev.spillway.transport.netty.NettyTransport;
+import dev.spillway.transport.netty.ReleaseGate;
 import dev.spillway.transport.netty.TransportSettings;
 import dev.spillway.transport.security.TlsSettings;
 import dev.spillway.worker.process.CpuMeter;
@@ -81,9 +82,12 @@ public final class Node implements AutoCloseable {
   /** Never closed: the writer threads may use the directory until the process ends. */
   private final DataDirectory directory;
 
+  private final FeatureLevelFile levelFile;
+
   /** Locks the data directory for the life of the process. */
   public Node(NodeConfig config) throws IOException {
     this.config = config;
+    levelFile = new FeatureLevelFile(config.dataDirectory());
     directory = DataDirectory.lock(config.dataDirectory(), "node " + config.log().nodeId());
   }
 
@@ -105,6 +109,7 @@ public final class Node implements AutoCloseable {
     NettyTransport transport = addResource(createTransport());
     Scheduler mainLoop = transport.getMainLoop();
     ReplicatedLog log = new ReplicatedLog(config.log(), createLogEnvironment(transport));
+    followFeatureLevel(log, transport.getReleaseGate());
     Future<?> chunkLoading = startLoadingChunks(log);
     LogAccess access = new LogAccess(log, mainLoop);
     CatalogService catalogs =
@@ -130,7 +135,8 @@ public final class Node implements AutoCloseable {
                 config.log().reservedDiskBytes()),
             registry);
     LogNodeService service =
-        new LogNodeService(log, mainLoop, access, catalogs, dataflow, registry);
+        new LogNodeService(
+            log, mainLoop, access, catalogs, dataflow, transport.getReleaseGate(), registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     KafkaServer kafka = startEndpoints(service);
     awaitLoading(chunkLoading);
@@ -229,6 +235,17 @@ public final class Node implements AutoCloseable {
             });
   }
 
+  private void followFeatureLevel(ReplicatedLog log, ReleaseGate gate) {
+    log.addListener(
+        new LogListener() {
+          @Override
+          public void onFeatureLevel(int level) {
+            gate.raiseFeatureLevel(level);
+            Thread.ofVirtual().name("feature-level").start(() -> levelFile.raiseLevel(level));
+          }
+        });
+  }
+
   /** The disk is read while the main thread loads the classes of the other parts. */
   private static Future<?> startLoadingChunks(ReplicatedLog log) {
     FutureTask<?> loading =
@@ -274,7 +291,7 @@ public final class Node implements AutoCloseable {
             config.log().nodeId(),
             listeners.getBindAddress(address.port()),
             address,
-            Release.CURRENT,
+            config.log().release(),
             config.process().secret(),
             config.process().internalCaFile() == null ? null : listeners.tls()),
         registry,

@@ -48,6 +48,7 @@ final class StatusReader {
         nowMillis,
         state.getNodes().isReshaped(),
         state.getNodes().getPlanEpoch(),
+        state.getFeatureLevels().getCommittedLevel(),
         state.getNodes().getReports().stream().mapToInt(NodeReport::workerCount).sum(),
         state.getEventCount(),
         state.getResults().getDeadLetterCount(),
@@ -171,6 +172,7 @@ final class StatusReader {
     Optional<Incarnation> live = log.getState().getNodes().findLive(member.incarnation());
     return new NodeStatus(
         member,
+        log.getState().getFeatureLevels().findRelease(member.nodeId()),
         log.getVoterIds().contains(member.nodeId()),
         live.map(Incarnation::isDiskFull).orElse(false),
         live.map(Incarnation::getReport).orElse(NodeReport.IDLE),

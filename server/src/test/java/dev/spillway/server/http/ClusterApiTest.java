@@ -102,6 +102,19 @@ class ClusterApiTest extends EndpointFixture {
   }
 
   @Test
+  void upgradeShowsEachReleaseAndRefusesALevelWithTheReason() throws Exception {
+    JsonNode upgrade = getJson("/v1/upgrade");
+
+    assertThat(upgrade.path("next_feature_level").asInt()).isEqualTo(2);
+    assertThat(upgrade.path("refusal_reason").asText()).isEqualTo("a launcher is old");
+    assertThat(upgrade.findValuesAsText("name")).containsExactly("4", "10.0.0.7");
+    assertThat(sendPost("/v1/upgrade", "{\"feature_level\": 1}").statusCode()).isEqualTo(200);
+    assertThat(sendPost("/v1/upgrade", "{\"feature_level\": 2}").body())
+        .contains("upgrade_refused", "a launcher is old");
+    assertThat(sendPost("/v1/upgrade", "{\"feature_level\": \"2\"}").statusCode()).isEqualTo(400);
+  }
+
+  @Test
   void nodeKnowsARetentionThatAnotherNodeHasAcknowledged() throws Exception {
     node.setRetentionElsewhere(5_000);
 

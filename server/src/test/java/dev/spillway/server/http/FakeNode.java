@@ -3,6 +3,7 @@ package dev.spillway.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.Leadership;
@@ -30,10 +31,12 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.api.Revision;
+import dev.spillway.server.api.UpgradeService;
 import dev.spillway.server.api.WindowTiming;
 import dev.spillway.sql.SqlFile;
 import dev.spillway.sql.SqlPlanner;
 import dev.spillway.transport.Address;
+import dev.spillway.transport.RemoteProcess;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -136,7 +139,12 @@ final class FakeNode implements NodeService {
   public CompletableFuture<ClusterStatus> getStatus() {
     ClusterStatus.NodeStatus node =
         new ClusterStatus.NodeStatus(
-            MEMBER, true, false, new NodeReport(12, true, 30, List.of()), 99);
+            MEMBER,
+            Optional.of(Release.CURRENT),
+            true,
+            false,
+            new NodeReport(12, true, 30, List.of()),
+            99);
     return completedFuture(
         new ClusterStatus(
             4,
@@ -144,6 +152,7 @@ final class FakeNode implements NodeService {
             FakeResults.ORIGIN_MILLIS,
             true,
             3,
+            1,
             12,
             99,
             2,
@@ -206,6 +215,26 @@ final class FakeNode implements NodeService {
   @Override
   public BackupService getBackups() {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public UpgradeService getUpgrades() {
+    return new UpgradeService() {
+      @Override
+      public CompletableFuture<Progress> getProgress() {
+        return completedFuture(
+            new Progress(
+                1,
+                Map.of(4, new Release("next", 1, 2)),
+                List.of(new RemoteProcess(true, "10.0.0.7", Release.CURRENT)),
+                Optional.of("a launcher is old")));
+      }
+
+      @Override
+      public CompletableFuture<Optional<String>> commitLevel(int level, Precondition precondition) {
+        return completedFuture(level == 1 ? Optional.empty() : Optional.of("a launcher is old"));
+      }
+    };
   }
 
   @Override

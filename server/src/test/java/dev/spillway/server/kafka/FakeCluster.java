@@ -25,6 +25,7 @@ import dev.spillway.server.api.Precondition;
 import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService;
 import dev.spillway.server.api.Revision;
+import dev.spillway.server.api.UpgradeService;
 import dev.spillway.server.api.WindowTiming;
 import dev.spillway.server.kafka.group.GroupCoordinator;
 import dev.spillway.server.kafka.metadata.MetadataCache;
@@ -312,6 +313,11 @@ final class FakeCluster implements AutoCloseable {
 
     @Override
     public BackupService getBackups() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public UpgradeService getUpgrades() {
       throw new UnsupportedOperationException();
     }
 

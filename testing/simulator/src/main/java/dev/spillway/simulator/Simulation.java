@@ -12,6 +12,7 @@ import dev.spillway.simulator.cluster.Cluster;
 import dev.spillway.simulator.cluster.EventTimeView;
 import dev.spillway.simulator.cluster.FaultInjector;
 import dev.spillway.simulator.cluster.NodeProcess;
+import dev.spillway.simulator.cluster.RollingUpgrade;
 import dev.spillway.simulator.cluster.Scenario;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.World;
@@ -35,10 +36,12 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final long PROGRESS_TIMEOUT_MILLIS = 40_000;
   private static final long POLL_MILLIS = 100;
+  private static final long UPGRADED_LOAD_MILLIS = 2_000;
 
   private final World world;
   private final Cluster cluster;
   private final KeyLimitTimer keyLimitTimer;
+  private final Optional<RollingUpgrade> upgrade;
   private final List<Producer> producers = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
@@ -72,6 +75,10 @@ public final class Simulation {
   public Simulation(Scenario scenario) {
     world = World.create(scenario);
     cluster = new Cluster(world);
+    upgrade =
+        scenario.hasRollingUpgrade()
+            ? Optional.of(new RollingUpgrade(world, cluster))
+            : Optional.empty();
     keyLimitTimer = new KeyLimitTimer(world);
     world.history().addChecker(keyLimitTimer);
     world
@@ -105,9 +112,11 @@ public final class Simulation {
           formCluster();
           startClients();
           faults.start();
+          upgrade.ifPresent(RollingUpgrade::start);
           startActions.forEach(Runnable::run);
           runFor(world.scenario().loadMillis());
           faults.heal();
+          upgrade.ifPresent(this::completeUpgrade);
           clients.forEach(Client::stop);
           waitForCompletion();
         });
@@ -181,6 +190,13 @@ public final class Simulation {
     clients.addAll(producers);
     clients.forEach(Client::start);
     subscribers.forEach(Subscriber::start);
+  }
+
+  /** The load continues, so that some input has the new level. */
+  private void completeUpgrade(RollingUpgrade operator) {
+    operator.finish();
+    waitUntilResolved(operator::findUnfinishedReason);
+    runFor(UPGRADED_LOAD_MILLIS);
   }
 
   private void runFor(long millis) {

@@ -67,6 +67,12 @@ class SimulationTest {
     runSeeds(Scenario.FIRST_EVENT_TIME_SEED, 6);
   }
 
+  @Test
+  void everyInvariantHoldsInARollingUpgrade() {
+    runSeeds(Scenario.FIRST_UPGRADE_SEED, 4);
+    runSeeds(Scenario.FIRST_UPGRADE_SEED + Scenario.FIRST_LONG_WINDOW_SEED, 2);
+  }
+
   private static void runSeeds(long firstSeed, int seedCount) {
     int threadCount = Runtime.getRuntime().availableProcessors();
     Campaign.Result result = Campaign.run(firstSeed, seedCount, threadCount, (_, _) -> {});

@@ -39,7 +39,7 @@ public final class CommandProcess implements AutoCloseable {
     return start(directory, builder);
   }
 
-  static CommandProcess start(Path directory, ProcessBuilder builder) throws IOException {
+  public static CommandProcess start(Path directory, ProcessBuilder builder) throws IOException {
     Path outputFile = Files.createTempFile(directory, "output", ".log");
     builder
         .directory(directory.toFile())

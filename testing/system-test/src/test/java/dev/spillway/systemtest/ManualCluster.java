@@ -147,7 +147,7 @@ public final class ManualCluster extends TestCluster {
     return target.getDirectory().getFileName().toString();
   }
 
-  private String getInternalAddress(int nodeId) {
+  public String getInternalAddress(int nodeId) {
     return internalHost + ":" + getInternalPort(nodeId);
   }
 

@@ -69,7 +69,7 @@ public final class ReleaseGate {
   /** The level may have risen since the handshake checked it. */
   void addConnection(Connection connection, Channel channel, Role role, Release release) {
     String host = ((InetSocketAddress) channel.remoteAddress()).getHostString();
-    RemoteProcess process = new RemoteProcess(role, host, release);
+    RemoteProcess process = new RemoteProcess(role == Role.LAUNCHER, host, release);
     processesByConnection.put(connection, process);
     closeIfTooOld(connection, process);
   }

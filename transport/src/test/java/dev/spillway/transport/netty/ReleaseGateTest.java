@@ -38,7 +38,7 @@ class ReleaseGateTest {
       ReleaseGate gate = node.getReleaseGate();
       Connection connection = accepted.join();
       assertThat(CompletableFuture.supplyAsync(gate::listProcesses, node.getMainLoop()).join())
-          .containsExactly(new RemoteProcess(Role.LAUNCHER, "127.0.0.1", Release.CURRENT));
+          .containsExactly(new RemoteProcess(/* isLauncher= */ true, "127.0.0.1", Release.CURRENT));
 
       node.getMainLoop()
           .execute(

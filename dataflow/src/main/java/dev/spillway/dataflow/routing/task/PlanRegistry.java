@@ -18,9 +18,12 @@ public final class PlanRegistry {
   public final ClusterDemand clusterDemand = new ClusterDemand();
   private int lastPlanId;
 
-  public static List<TablePlan> getTablePlans(Catalog catalog) {
+  public static List<TablePlan> getTablePlans(Catalog catalog, int featureLevel) {
     return catalog.tables().stream()
-        .flatMap(table -> UdfPool.splitPlan(catalog.getTablePlan(table)).stream())
+        .flatMap(
+            table ->
+                UdfPool.splitPlan(catalog.getTablePlan(table).withFeatureLevel(featureLevel))
+                    .stream())
         .toList();
   }
 
@@ -60,9 +63,9 @@ public final class PlanRegistry {
   }
 
   /** Registers the plans of {@code catalog}, so that resident executors load them before input. */
-  public void deploy(Catalog catalog) {
+  public void deploy(Catalog catalog, int featureLevel) {
     plans.values().forEach(plan -> plan.isDeployed = false);
-    getTablePlans(catalog).forEach(plan -> register(plan).isDeployed = true);
+    getTablePlans(catalog, featureLevel).forEach(plan -> register(plan).isDeployed = true);
   }
 
   /** Ages the input counts, and passes each plan that is no longer needed to the listener. */

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.routing.task;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.state.command.Command;
@@ -23,6 +24,11 @@ public interface RouterEnvironment {
   Catalog getCatalog();
 
   Membership getMembership();
+
+  /** Returns the level that a slice gets if it begins now. */
+  default int getFeatureLevel() {
+    return Release.CURRENT.minLevel();
+  }
 
   /** Returns the sum of the worker counts that the other live nodes last reported. */
   int getPeerWorkerCount();

@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.leader;
 
+import dev.spillway.codec.Format;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.health.NodeSession;
@@ -269,7 +270,9 @@ final class EntryAppender {
     }
     lastTimeMillis = timeMillis;
     lastAppendNanos = nowNanos;
-    ByteBuffer entry = new SequencerEntry(Math.max(0, timeMillis), proposals).encode();
+    int level = replica.getState().getFeatureLevels().getCommittedLevel();
+    int version = Format.SEQUENCER_ENTRY.getVersion(level);
+    ByteBuffer entry = new SequencerEntry(version, Math.max(0, timeMillis), proposals).encode();
     byteBudget.recordEntry(entry.remaining());
     var _ =
         replica

@@ -193,7 +193,7 @@ public final class SequencerLeader {
               request.previousIncarnation(),
               request.addresses(),
               replica.isRecovering(),
-              request.features()));
+              request.release()));
     }
   }
 

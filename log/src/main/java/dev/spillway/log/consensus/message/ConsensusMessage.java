@@ -2,11 +2,11 @@ package dev.spillway.log.consensus.message;
 
 import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.consensus.store.VoterId;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.Proposal;
@@ -138,15 +138,15 @@ public sealed interface ConsensusMessage {
   }
 
   /** Part of the heartbeats of a node that has no incarnation. */
-  record Registration(int previousIncarnation, NodeAddresses addresses, FeatureRange features) {
+  record Registration(int previousIncarnation, NodeAddresses addresses, Release release) {
     private static Registration readFrom(WireReader reader) {
       return new Registration(
-          reader.readVarInt(), NodeAddresses.readFrom(reader), FeatureRange.readFrom(reader));
+          reader.readVarInt(), NodeAddresses.readFrom(reader), Release.readFrom(reader));
     }
 
     private void writeTo(WireWriter writer) {
       addresses.writeTo(writer.writeVarInt(previousIncarnation));
-      features.writeTo(writer);
+      release.writeTo(writer);
     }
   }
 

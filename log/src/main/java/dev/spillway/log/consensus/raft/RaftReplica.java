@@ -94,7 +94,8 @@ public final class RaftReplica {
     int snapshotInterval =
         chooseSnapshotInterval(config.snapshotInterval(), image.getSnapshotIndex());
     snapshotSchedule = new SnapshotSchedule(snapshotInterval);
-    stateMachine = new RaftStateMachine(environment, this, snapshotSchedule, snapshotFiles);
+    stateMachine =
+        new RaftStateMachine(config.release(), environment, this, snapshotSchedule, snapshotFiles);
     store = new RaftFileStore(environment.consensusDisk(), snapshotFiles, image);
     time = new ScaledTime(environment.clock(), environment.consensusLoop(), heartbeatPeriodMillis);
     elections = new ElectionDriver(config.timing(), environment, this, time);

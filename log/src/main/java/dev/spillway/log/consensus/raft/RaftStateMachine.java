@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.raft;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.raft.StateEncoder.EncodedState;
 import dev.spillway.log.consensus.store.RaftLogCodec;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Applies committed entries to a replica's copy of the state, and supplies its snapshots. */
 public final class RaftStateMachine implements StateMachine {
   private final LogEnvironment environment;
+  private final Release release;
   private final RaftReplica replica;
   private final SnapshotSchedule snapshotSchedule;
   private final SnapshotFiles snapshotFiles;
@@ -26,13 +28,16 @@ public final class RaftStateMachine implements StateMachine {
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
   private Optional<EncodedState> preparedState = Optional.empty();
   private Runnable onApplied = () -> {};
+  private boolean hasFailed;
 
   RaftStateMachine(
+      Release release,
       LogEnvironment environment,
       RaftReplica replica,
       SnapshotSchedule snapshotSchedule,
       SnapshotFiles snapshotFiles) {
     this.environment = environment;
+    this.release = release;
     this.replica = replica;
     this.snapshotSchedule = snapshotSchedule;
     this.snapshotFiles = snapshotFiles;
@@ -80,27 +85,41 @@ public final class RaftStateMachine implements StateMachine {
 
   @Override
   public @Nullable Object runOperation(long commitIndex, Object operation) {
+    runOrHalt(
+        commitIndex,
+        () -> {
+          replica.recordCommit();
+          if (operation instanceof ByteBuffer entry) {
+            applyEntry(commitIndex, entry);
+          } else if (operation instanceof RaftLogCodec.NewTerm(int term)) {
+            replica.onTermCommitted(term);
+          }
+        });
+    return null;
+  }
+
+  /** MicroRaft would log a failure and continue on a state that has diverged. */
+  private void runOrHalt(long commitIndex, Runnable change) {
+    if (hasFailed) {
+      return;
+    }
     try {
-      replica.recordCommit();
-      if (operation instanceof ByteBuffer entry) {
-        applyEntry(commitIndex, entry);
-      } else if (operation instanceof RaftLogCodec.NewTerm(int term)) {
-        replica.onTermCommitted(term);
-      }
+      change.run();
     } catch (RuntimeException | AssertionError e) {
-      // MicroRaft would log the failure and continue on a state that has diverged.
+      hasFailed = true;
       environment
           .consensusLoop()
           .execute(
               () -> {
-                throw new IllegalStateException("failed to apply Raft entry " + commitIndex, e);
+                throw new IllegalStateException(
+                    "failed to apply Raft entry " + commitIndex + ": " + e.getMessage(), e);
               });
     }
-    return null;
   }
 
   private void applyEntry(long commitIndex, ByteBuffer entry) {
     state.applyEncoded(entry);
+    state.checkLevelNotAbove(release);
     history.add(state.getEntryCount(), entry);
     encoder.apply(entry);
     if (snapshotSchedule.startPreparation(commitIndex)) {
@@ -113,6 +132,9 @@ public final class RaftStateMachine implements StateMachine {
 
   @Override
   public void takeSnapshot(long commitIndex, Consumer<Object> chunkConsumer) {
+    if (hasFailed) {
+      throw new IllegalStateException("the state at index " + commitIndex + " has diverged");
+    }
     chunkConsumer.accept(
         preparedState
             .flatMap(
@@ -127,9 +149,14 @@ public final class RaftStateMachine implements StateMachine {
   @Override
   public void installSnapshot(long commitIndex, List<Object> chunks) {
     Snapshot snapshot = (Snapshot) chunks.getFirst();
-    state = snapshot.decode();
-    encoder.install(snapshot);
-    history.clear();
+    runOrHalt(
+        commitIndex,
+        () -> {
+          state = snapshot.decode();
+          state.checkLevelNotAbove(release);
+          encoder.install(snapshot);
+          history.clear();
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.spillway.log.state.command;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.VirtualGroupRange;
@@ -15,7 +16,7 @@ public sealed interface Command {
 
   /**
    * Grants a new incarnation, unless the node has had one since {@code previousIncarnation}, or its
-   * {@code features} lack the committed level.
+   * {@code release} lacks the committed level.
    *
    * @param isClusterCold whether all nodes have just restarted, so that this one gets its work at
    *     once
@@ -26,12 +27,15 @@ public sealed interface Command {
       int previousIncarnation,
       NodeAddresses addresses,
       boolean isClusterCold,
-      FeatureRange features)
+      Release release)
       implements Command {
     public Register(int nodeId, long token, int previousIncarnation, NodeAddresses addresses) {
-      this(nodeId, token, previousIncarnation, addresses, false, FeatureRange.SUPPORTED);
+      this(nodeId, token, previousIncarnation, addresses, false, Release.CURRENT);
     }
   }
+
+  /** Commits the next feature level if all members are running and support it. */
+  record SetFeatureLevel(int level) implements Command {}
 
   /**
    * Marks a forced recovery in entries before version 9. It skips the incarnations and epochs of

@@ -1,6 +1,7 @@
 package dev.spillway.log.state.command;
 
 import dev.spillway.codec.FormatException;
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
@@ -30,8 +31,9 @@ public final class CommandCodec {
         writer.writeByte(120).writeVarInt(register.nodeId());
         writer.writeLong(register.token()).writeVarInt(register.previousIncarnation());
         register.addresses().writeTo(writer);
-        register.features().writeTo(writer.writeBoolean(register.isClusterCold()));
+        register.release().writeTo(writer.writeBoolean(register.isClusterCold()));
       }
+      case Command.SetFeatureLevel(int level) -> writer.writeByte(121).writeVarInt(level);
       case Command.SkipLostIds() -> writer.writeByte(90);
       case Command.Fence(int incarnation) -> writer.writeByte(3).writeVarInt(incarnation);
       case Command.Report(int incarnation, NodeReport report, boolean isDiskFull) -> {
@@ -171,7 +173,7 @@ public final class CommandCodec {
               reader.readVarInt(),
               NodeAddresses.readFrom(reader),
               tag == 61,
-              new FeatureRange(FeatureRange.FIRST_LEVEL, FeatureRange.FIRST_LEVEL));
+              Release.WITHOUT_LEVELS);
       case 120 ->
           new Command.Register(
               reader.readVarInt(),
@@ -179,7 +181,8 @@ public final class CommandCodec {
               reader.readVarInt(),
               NodeAddresses.readFrom(reader),
               reader.readBoolean(),
-              FeatureRange.readFrom(reader));
+              Release.readFrom(reader));
+      case 121 -> new Command.SetFeatureLevel(reader.readVarInt());
       case 90 -> new Command.SkipLostIds();
       case 3 -> new Command.Fence(reader.readVarInt());
       case 4 ->

@@ -1,6 +1,7 @@
 package dev.spillway.log.state.command;
 
 import dev.spillway.codec.Format;
+import dev.spillway.codec.Release;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -8,7 +9,8 @@ import java.util.List;
 
 /** One Raft log entry: the leader's time and the proposals that arrived since its last entry. */
 public record SequencerEntry(int version, long timeMillis, List<Proposal> proposals) {
-  public static final int VERSION = Format.SEQUENCER_ENTRY.getVersion();
+  /** The version of the first feature level. */
+  public static final int VERSION = Format.SEQUENCER_ENTRY.getVersion(Release.FIRST_LEVEL);
 
   public SequencerEntry(long timeMillis, List<Proposal> proposals) {
     this(VERSION, timeMillis, proposals);

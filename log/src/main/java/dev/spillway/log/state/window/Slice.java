@@ -26,7 +26,7 @@ public final class Slice {
   private final long endMillis;
   private final NavigableMap<Integer, SliceInput> units = new TreeMap<>();
   private final boolean hasJointDeadLetters;
-  private final int featureLevel;
+
   private final List<PendingInterval> intervals = new ArrayList<>();
   private long watermarkMillis;
   private long recordCount;
@@ -41,9 +41,9 @@ public final class Slice {
       long endMillis,
       boolean hasJointDeadLetters,
       int featureLevel) {
-    this.featureLevel = featureLevel;
+
     this.hasJointDeadLetters = hasJointDeadLetters;
-    this.plan = plan;
+    this.plan = plan.withFeatureLevel(featureLevel);
     this.startMillis = startMillis;
     this.endMillis = endMillis;
     closeMillis = endMillis;
@@ -63,7 +63,7 @@ public final class Slice {
 
   /** Returns the level by whose rules every copy of the slice is computed, on any node. */
   public int getFeatureLevel() {
-    return featureLevel;
+    return plan.featureLevel();
   }
 
   /** Returns the table's watermark when the slice began, by which its records are late or not. */
@@ -151,7 +151,7 @@ public final class Slice {
   }
 
   public void setPlan(TablePlan rebound) {
-    plan = rebound;
+    plan = rebound.withFeatureLevel(plan.featureLevel());
   }
 
   public SliceInput add(InputChunk chunk) {

@@ -2,6 +2,7 @@ package dev.spillway.server.http.cluster;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.spillway.codec.Release;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.state.command.Command;
@@ -127,7 +128,8 @@ public final class StatusApi {
             .put("key_group_count", cluster.keyGroupOwners().getSlotCount())
             .put("event_count", status.eventCount())
             .put("dead_letter_count", status.deadLetterCount())
-            .put("delay_ms", status.delayMillis());
+            .put("delay_ms", status.delayMillis())
+            .put("feature_level", status.featureLevel());
     json.putArray("tables").addAll(status.tables().stream().map(StatusApi::describeTable).toList());
     json.putArray("views").addAll(status.views().stream().map(StatusApi::describeView).toList());
     json.putArray("waiting_views")
@@ -241,6 +243,7 @@ public final class StatusApi {
     return Json.createObject()
         .put("id", member.nodeId())
         .put("zone", member.getZone().isEmpty() ? null : member.getZone())
+        .put("version", status.release().map(Release::version).orElse(null))
         .put("state", getStateName(member))
         .put("since", Json.formatTime(member.sinceMillis()))
         .put("voter", status.isVoter())

@@ -1,6 +1,7 @@
 package dev.spillway.simulator.checker;
 
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.producer.AppendResult;
@@ -40,6 +41,9 @@ public interface Checker {
 
   /** A node whose state is {@code state} has sent records of a batch to an executor. */
   default void onRangeSent(int batchId, BatchRange range, SequencerState state) {}
+
+  /** A node whose state is {@code state} has sent a task of {@code plan} to an executor. */
+  default void onTaskSent(TablePlan plan, BatchRange firstRange, SequencerState state) {}
 
   default void onPublished(PublishedWindows windows) {}
 

@@ -172,6 +172,7 @@ public final class Cluster {
     long retentionMillis = Duration.ofDays(1).toMillis();
     return new LogConfig(
         machine.getNodeId(),
+        machine.getRelease(),
         new NodeAddresses(address, address, address, machine.getZone()),
         machine.getNodeId() < scenario.nodeCount() ? seeds : listJoinAddresses(machine),
         new ClusterSettings(scenario.keyGroupCount(), PARTITION_COUNT, retentionMillis, 1L << 30),

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.simulator.environment.Host;
 import dev.spillway.simulator.environment.SimulatedClock;
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The host of one node: a clock and a disk, which outlive the node's process. */
 public final class Machine {
+  /** Not {@link Release#CURRENT}, whose version would change each run's fingerprint. */
+  static final Release FIRST_RELEASE =
+      new Release("old", Release.CURRENT.minLevel(), Release.CURRENT.minLevel());
+
   private final World world;
   private final int nodeId;
   private final SimulatedClock clock;
@@ -17,6 +22,7 @@ public final class Machine {
   private SimulatedDisk disk;
   private @Nullable NodeProcess node;
   private ExecutorDefect executorDefect = ExecutorDefect.NONE;
+  private Release release = FIRST_RELEASE;
 
   Machine(World world, int nodeId) {
     this.world = world;
@@ -53,6 +59,15 @@ public final class Machine {
 
   ExecutorDefect getExecutorDefect() {
     return executorDefect;
+  }
+
+  /** Applies from the node's next start. */
+  void setRelease(Release installed) {
+    release = installed;
+  }
+
+  Release getRelease() {
+    return release;
   }
 
   public Host getHost() {

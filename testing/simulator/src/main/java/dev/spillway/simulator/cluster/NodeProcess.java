@@ -1,5 +1,6 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.codec.Release;
 import dev.spillway.dataflow.Dataflow;
 import dev.spillway.dataflow.routing.Router;
 import dev.spillway.dataflow.routing.RouterConfig;
@@ -46,6 +47,7 @@ public final class NodeProcess {
   private final World world;
   private final Machine machine;
   private final int nodeId;
+  private final Release release;
   private final WorkerHosts workerHosts;
   private final SimulatedProcess process;
   private final SimulatedScheduler mainLoop;
@@ -68,7 +70,11 @@ public final class NodeProcess {
     this.machine = machine;
     this.workerHosts = workerHosts;
     nodeId = machine.getNodeId();
+    release = config.release();
     process = world.createProcess(machine.toString(), machine.getHost());
+    if (world.scenario().hasRollingUpgrade()) {
+      process.expectFailure(failure -> RollingUpgrade.replaceRefusedRelease(machine, failure));
+    }
     mainLoop = process.createScheduler(LOOP_DELAY);
     DelayDistribution diskDelay = world.scenario().diskDelay();
     consensusLoop =
@@ -100,6 +106,10 @@ public final class NodeProcess {
 
   public ReplicatedLog getLog() {
     return log;
+  }
+
+  Release getRelease() {
+    return release;
   }
 
   public SimulatedScheduler getMainLoop() {

@@ -63,6 +63,9 @@ public record Scenario(
    */
   public static final long FIRST_DERIVED_VIEW_SEED = 21_000_000_000_000L;
 
+  /** From this seed on, the schemas of the lower ones repeat with a {@link RollingUpgrade}. */
+  public static final long FIRST_UPGRADE_SEED = 100_000_000_000_000L;
+
   private static final long MILLISECOND = 1_000_000;
 
   /** These cause elections, moves of work and fences even in a short run. */
@@ -142,6 +145,10 @@ public record Scenario(
         LogConfig.Timing.DEFAULT,
         schema,
         0);
+  }
+
+  public boolean hasRollingUpgrade() {
+    return seed >= FIRST_UPGRADE_SEED;
   }
 
   public Scenario withSpillBytes(long byteCount) {
@@ -261,6 +268,9 @@ public record Scenario(
 
   /** Has its own generator, so that a new schema changes nothing else in a seed's scenario. */
   private static Schema pickSchema(long seed) {
+    if (seed >= FIRST_UPGRADE_SEED) {
+      return pickSchema(seed % FIRST_UPGRADE_SEED);
+    }
     if (seed >= FIRST_DERIVED_VIEW_SEED) {
       return seed % 4 == 3 ? Schema.DERIVED_EVENT_TIME : Schema.DERIVED_VIEWS;
     }

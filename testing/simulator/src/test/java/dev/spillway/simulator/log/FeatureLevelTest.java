@@ -3,12 +3,12 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.consensus.identity.ClusterFounder;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.StateListener;
 import dev.spillway.log.state.command.ClusterSettings;
 import dev.spillway.log.state.command.Command;
-import dev.spillway.log.state.command.FeatureRange;
 import dev.spillway.log.state.command.NodeAddresses;
 import dev.spillway.log.state.command.Proposal;
 import dev.spillway.log.state.command.ProposalId;
@@ -30,15 +30,45 @@ class FeatureLevelTest {
     cluster.runForMillis(3_000);
 
     assertThat(cluster.seeds.keySet())
-        .map(cluster.getAnyLog().getState().getFeatureLevels()::findRange)
-        .containsOnly(Optional.of(FeatureRange.SUPPORTED));
+        .map(cluster.getAnyLog().getState().getFeatureLevels()::findRelease)
+        .containsOnly(Optional.of(Release.CURRENT));
+  }
+
+  @Test
+  void nodeThatIsTooNewStopsWithTheReason() {
+    LogCluster cluster = new LogCluster(3, 2);
+    int level = Release.CURRENT.maxLevel();
+    cluster.kill(1);
+    cluster.releases.put(1, new Release("far", level + 1, level + 2));
+
+    cluster.start(1);
+
+    assertThatThrownBy(() -> cluster.runForMillis(10_000))
+        .hasMessageContaining("install an older release");
+  }
+
+  @Test
+  void nodeWithoutTheEarlierLevelReplaysItsEntries() {
+    LogCluster cluster = new LogCluster(3, 4);
+    int nextLevel = Release.CURRENT.maxLevel() + 1;
+    for (int nodeId : cluster.seeds.keySet()) {
+      restartNode(cluster, nodeId, new Release("next", nextLevel - 1, nextLevel));
+      cluster.append(2);
+    }
+    assertThat(cluster.await(cluster.getAnyLog().submit(new Command.SetFeatureLevel(nextLevel))))
+        .isTrue();
+
+    restartNode(cluster, 1, new Release("far", nextLevel, nextLevel + 1));
+
+    cluster.append(2);
+    cluster.assertNothingLost();
   }
 
   @Test
   void nodeStopsWithTheReasonIfTheLevelIsNewerThanItsRelease() throws IOException {
     LogCluster cluster = new LogCluster(1, 1);
     cluster.cutAllPower();
-    int newerLevel = FeatureRange.SUPPORTED.maxLevel() + 1;
+    int newerLevel = Release.CURRENT.maxLevel() + 1;
     SequencerState state = createState(newerLevel);
     state.startRestoredCluster(ClusterFounder.createClusterId(cluster.random), cluster.seeds, 0);
     Disk disk =
@@ -55,7 +85,14 @@ class FeatureLevelTest {
 
     assertThatThrownBy(() -> cluster.runForMillis(10_000))
         .hasMessageContaining("the cluster is at feature level " + newerLevel)
-        .hasMessageContaining("start this node with a newer release");
+        .hasMessageContaining("install a newer release");
+  }
+
+  private static void restartNode(LogCluster cluster, int nodeId, Release release) {
+    cluster.kill(nodeId);
+    cluster.releases.put(nodeId, release);
+    cluster.start(nodeId);
+    cluster.waitUntilReady();
   }
 
   private static SequencerState createState(int level) {
@@ -64,7 +101,7 @@ class FeatureLevelTest {
     List<Proposal> proposals =
         Stream.of(
                 new Command.Initialize(1, ClusterSettings.forNodeCount(1), List.of()),
-                new Command.Register(0, 1, 0, addresses, false, new FeatureRange(level, level)))
+                new Command.Register(0, 1, 0, addresses, false, new Release("test", level, level)))
             .map(command -> Proposal.create(ProposalId.LEADER, command))
             .toList();
     SequencerState state = new SequencerState();

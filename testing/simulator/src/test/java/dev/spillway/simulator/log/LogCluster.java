@@ -2,6 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
@@ -69,6 +70,9 @@ final class LogCluster {
 
   /** The zone with which each node starts next, if any. */
   final Map<Integer, String> zones = new TreeMap<>();
+
+  /** The release with which each node starts next, unless it is the current one. */
+  final Map<Integer, Release> releases = new TreeMap<>();
 
   UnaryOperator<Disk> raftDiskDecorator = UnaryOperator.identity();
   SoleNodePolicy soleNodePolicy = SoleNodePolicy.FOLLOW_SEEDS;
@@ -138,6 +142,7 @@ final class LogCluster {
         new ReplicatedLog(
             new LogConfig(
                 nodeId,
+                releases.getOrDefault(nodeId, Release.CURRENT),
                 new NodeAddresses(
                     address, address, address, zones.getOrDefault(nodeId, NodeAddresses.NO_ZONE)),
                 seeds,

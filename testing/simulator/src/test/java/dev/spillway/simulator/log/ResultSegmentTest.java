@@ -2,6 +2,7 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.config.SoleNodePolicy;
@@ -312,6 +313,7 @@ class ResultSegmentTest {
         new ChunkStore(
             new LogConfig(
                 0,
+                Release.CURRENT,
                 new NodeAddresses(address, address, address),
                 Map.of(0, address),
                 ClusterSettings.forNodeCount(1),

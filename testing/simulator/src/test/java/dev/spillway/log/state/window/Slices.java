@@ -1,17 +1,17 @@
 package dev.spillway.log.state.window;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.command.ClusterSettings;
-import dev.spillway.log.state.command.FeatureRange;
 
 /** Creates slices for tests outside this package. */
 public final class Slices {
   private Slices() {}
 
   public static Slice createOpenSlice(TablePlan plan, long startMillis, long endMillis) {
-    return new Slice(plan, startMillis, endMillis, false, FeatureRange.FIRST_LEVEL);
+    return new Slice(plan, startMillis, endMillis, false, Release.FIRST_LEVEL);
   }
 
   /** Makes a window of {@code view} wait for {@code slice}. */
