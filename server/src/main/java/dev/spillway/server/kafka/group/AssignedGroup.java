@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * B joins while A has partitions 0 and 1. B gets an empty assignment, and A's next response omits
  * 1. A commits its offset and reports that it owns only 0, which ends the grant and raises A's
  * epoch. B's next response has 1. A response is sent only once the grants in it are stored.
+ *
+ * <p>A client reports its partitions only when they change. So a grant is revoked only after it is
+ * acknowledged: a client that had not taken the partition yet would see no change, and never
+ * answer.
  */
 final class AssignedGroup {
   /** Kafka's default. In this protocol a client cannot choose it. */
@@ -190,6 +194,7 @@ final class AssignedGroup {
     member.epoch = ++lastEpoch;
     member.previousEpoch = member.epoch;
     member.grantEpochs.clear();
+    member.unacknowledged.clear();
     member.revoking.clear();
   }
 
@@ -198,8 +203,20 @@ final class AssignedGroup {
     if (member.revoking.isEmpty()) {
       member.revocationStartMillis = clockMillis.getAsLong();
     }
-    for (StreamPartition partition : member.grantEpochs.keySet()) {
-      if (!member.target.contains(partition) && member.revoking.add(partition)) {
+    if (owned != null) {
+      member.unacknowledged.addAll(member.grantEpochs.keySet());
+      member.unacknowledged.removeAll(member.revoking);
+      member.unacknowledged.removeAll(owned);
+    }
+    for (StreamPartition partition : List.copyOf(member.grantEpochs.keySet())) {
+      if (member.unacknowledged.contains(partition)) {
+        // A client never takes a partition of a view that is dropped, or no longer subscribed.
+        if (!member.partitionCounts.containsKey(partition.streamId())) {
+          member.unacknowledged.remove(partition);
+          member.grantEpochs.remove(partition);
+          changeCount++;
+        }
+      } else if (!member.target.contains(partition) && member.revoking.add(partition)) {
         changeCount++;
       }
     }
@@ -222,6 +239,7 @@ final class AssignedGroup {
       available.removeAll(other.grantEpochs.keySet());
     }
     available.forEach(partition -> member.grantEpochs.put(partition, member.epoch));
+    member.unacknowledged.addAll(available);
     changeCount += available.size();
   }
 

@@ -42,6 +42,12 @@ final class AssignedMember {
   /** The granted partitions that the member has been told to give up. */
   final Set<StreamPartition> revoking = new HashSet<>();
 
+  /**
+   * The granted partitions that the member has not reported as its own yet. They are not stored,
+   * because a client reports all its partitions to a new coordinator.
+   */
+  final Set<StreamPartition> unacknowledged = new HashSet<>();
+
   /** Whether this static member has stopped, and waits for the process that succeeds it. */
   boolean isAway;
 

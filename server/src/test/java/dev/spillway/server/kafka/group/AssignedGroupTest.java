@@ -140,6 +140,28 @@ class AssignedGroupTest {
     assertThat(group.validateCommit("", -1, revoked)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
   }
 
+  /** librdkafka takes an assignment only after a Metadata response, which an outage delays. */
+  @Test
+  void partitionThatIsReassignedBeforeItsMemberTakesItIsReleased() {
+    Client slow = new Client("a");
+    Client leaving = new Client("b");
+    slow.assignor = "range";
+    leaving.assignor = "range";
+    for (int round = 0; round < 5; round++) {
+      List.of(slow, leaving).forEach(Client::sendHeartbeat);
+    }
+
+    var _ = leaving.sendRequest(-1);
+    assertThat(slow.sendRequest(slow.epoch).orElseThrow().listAssignment()).hasSize(11);
+    Client successor = new Client("b");
+    successor.assignor = "range";
+    for (int round = 0; round < 5; round++) {
+      List.of(successor, slow).forEach(Client::sendHeartbeat);
+    }
+
+    assertThat(listOwned(List.of(slow, successor))).hasSize(11).doesNotHaveDuplicates();
+  }
+
   @Test
   void memberThatKeepsRevokedPartitionsIsRemoved() {
     Client stuck = new Client("a").sendHeartbeat().sendHeartbeat();
