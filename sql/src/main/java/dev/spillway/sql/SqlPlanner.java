@@ -18,6 +18,7 @@ import dev.spillway.sql.diagnostic.ScriptErrors;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.parser.ScriptParser;
 import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.udf.FunctionReplacement;
 import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,7 +52,7 @@ public final class SqlPlanner {
     FunctionDefinition pinned =
         userFunctions.pinToJars(
             source, function.name(), function.className(), function.methodName());
-    return userFunctions.createReplacement(source, pinned).applyTo(catalog);
+    return new FunctionReplacement(pinned).applyTo(catalog);
   }
 
   /** Returns what the text of {@code view} compiles to against {@code table}, if it is valid. */

@@ -1,7 +1,6 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
@@ -254,17 +253,12 @@ final class OutputLifecycle {
   }
 
   /**
-   * Gives a view's unpublished windows the functions of its latest version. Each incomplete
-   * interval that this changes starts a new generation, so that no result mixes two versions.
+   * Gives a view's unpublished windows the functions of the catalog. Each incomplete interval that
+   * this changes starts a new generation, so that no result mixes two versions.
    */
   void rebindFunctions(int viewId) {
     OutputProgress output = outputs.findOutput(new OutputId.Rows(viewId)).orElseThrow();
-    if (output.getVersions().size() == 1 && output.findCollectedLog().isEmpty()) {
-      return;
-    }
-    // A collector gets the functions of its view.
-    OutputProgress owner = Objects.requireNonNull(outputs.views.get(Collector.getViewId(viewId)));
-    var rebinder = new FunctionRebinder(owner.getLatestVersion().getValue().view().orElseThrow());
+    var rebinder = new FunctionRebinder(outputs.getCatalog().functions());
     if (!output.rebindVersions(rebinder)) {
       return;
     }

@@ -8,6 +8,7 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.FunctionSignature;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.command.Command;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view with a UDF and windows of 1 s, which has ten windows without a result. */
 class WaitingViewsTest {
@@ -65,7 +65,7 @@ class WaitingViewsTest {
   void replacedFunctionAppliesToEarlierWindowsOnlyInAStall() {
     ViewDefinition newView = createView("new", DataType.INT);
     log.commitResult(VIEW_ID, startMillis + 5_000, 1, 1);
-    log.setViews(newView);
+    replaceDefinitions(newView, createFunction("new", DataType.INT));
     assertViewOfInput(OLD_VIEW);
 
     reportStall(true);
@@ -77,18 +77,12 @@ class WaitingViewsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "U12: only a call in the view's latest version shows the types of a function",
-      withExceptions = AssertionError.class)
   void replacedFunctionAppliesAfterTheViewHasStoppedCallingIt() {
     ViewDefinition withoutCall = SequencerFixture.createView(VIEW_ID, 1_000);
     reportStall(true);
     log.setViews(withoutCall);
 
-    log.applyAsLeader(
-        new Command.UpdateCatalog(
-            log.state.getCatalogVersion(),
-            new Catalog(99, List.of(TABLE), List.of(withoutCall), List.of(createFunction("new")))));
+    replaceDefinitions(withoutCall, createFunction("new", DataType.INT));
 
     assertViewOfInput(createView("new", DataType.INT));
   }
@@ -97,7 +91,7 @@ class WaitingViewsTest {
   void functionWithOtherTypesDoesNotApplyToEarlierWindows() {
     reportStall(true);
 
-    log.setViews(createView("new", DataType.BIGINT));
+    replaceDefinitions(createView("new", DataType.BIGINT), createFunction("new", DataType.BIGINT));
 
     assertViewOfInput(OLD_VIEW);
     assertThat(findWindow(0).getGeneration()).isZero();
@@ -154,12 +148,20 @@ class WaitingViewsTest {
     return (ViewWindow) log.state.getWindows().findInterval(id).orElseThrow();
   }
 
-  private static FunctionDefinition createFunction(String jarHash) {
-    return new FunctionDefinition("is_open", "Shops", "isOpen", List.of(jarHash));
+  private void replaceDefinitions(ViewDefinition view, FunctionDefinition function) {
+    log.applyAsLeader(
+        new Command.UpdateCatalog(
+            log.state.getCatalogVersion(),
+            new Catalog(99, List.of(TABLE), List.of(view), List.of(function))));
   }
 
-  private static ViewDefinition createView(String jarHash, DataType argumentType) {
-    FunctionDefinition function = createFunction(jarHash);
+  private static FunctionDefinition createFunction(String methodName, DataType argumentType) {
+    return new FunctionDefinition("is_open", "Shops", methodName, List.of())
+        .withSignature(new FunctionSignature(DataType.BOOLEAN, List.of(argumentType)));
+  }
+
+  private static ViewDefinition createView(String methodName, DataType argumentType) {
+    FunctionDefinition function = createFunction(methodName, argumentType);
     List<Expression> arguments = List.of(new Expression.Literal(argumentType, 1L));
     return SequencerFixture.createView(VIEW_ID, 1_000)
         .mapRecordExpressions(_ -> new Expression.UdfCall(DataType.BOOLEAN, function, arguments));

@@ -418,7 +418,7 @@ public final class CatalogEditor {
       functions.add(function);
       return;
     }
-    FunctionReplacement replacement = userFunctions.createReplacement(statement, function);
+    FunctionReplacement replacement = new FunctionReplacement(function);
     functions.replaceAll(replacement::applyTo);
     tables.replaceAll(replacement::applyTo);
     views.replaceAll(replacement::applyTo);

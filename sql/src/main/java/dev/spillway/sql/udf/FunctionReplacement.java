@@ -11,9 +11,9 @@ import java.util.List;
 
 /**
  * Redirects the calls of a function to its new definition, and changes nothing else in a plan. A
- * call whose types do not match {@code signature} stays as it is.
+ * call whose types do not match its signature stays as it is.
  */
-public record FunctionReplacement(FunctionDefinition function, UserFunctions.Signature signature) {
+public record FunctionReplacement(FunctionDefinition function) {
   public Catalog applyTo(Catalog catalog) {
     return new Catalog(
         catalog.nextId(),
@@ -41,8 +41,8 @@ public record FunctionReplacement(FunctionDefinition function, UserFunctions.Sig
 
   private Expression replaceCalls(Expression root) {
     Expression copy = root.mapArguments(this::replaceCalls);
-    return copy instanceof UdfCall call && signature.matches(call)
-        ? new UdfCall(call.type(), applyTo(call.function()), call.arguments())
+    return copy instanceof UdfCall call && function.canReplace(call)
+        ? new UdfCall(call.type(), function, call.arguments())
         : copy;
   }
 }

@@ -4,6 +4,7 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.UdfCall;
 import dev.spillway.engine.plan.FunctionDefinition;
+import dev.spillway.engine.plan.FunctionSignature;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.UdfLoader;
 import dev.spillway.sql.diagnostic.SqlException;
@@ -47,16 +48,6 @@ public final class UserFunctions {
           Map.entry(Instant.class, DataType.TIMESTAMP),
           Map.entry(LocalDate.class, DataType.DATE));
 
-  record Signature(DataType result, List<DataType> parameters) {
-    /** Returns whether {@code call} needs no other casts than it has. */
-    boolean matches(UdfCall call) {
-      List<TypeKind> argumentKinds =
-          call.arguments().stream().map(argument -> argument.type().kind()).toList();
-      return result.equals(call.type())
-          && argumentKinds.equals(parameters.stream().map(DataType::kind).toList());
-    }
-  }
-
   private final UdfLoader udfs;
   private final Supplier<List<String>> jarHashes;
 
@@ -83,7 +74,6 @@ public final class UserFunctions {
     FunctionDefinition function =
         pinToJars(source, name, target.substring(0, separator), target.substring(separator + 1));
     Method method = findMethod(source, function);
-    getSignature(source, method);
     Optional<String> missingClass =
         UdfDependencies.findMissingClass(method.getDeclaringClass(), method.getName());
     if (missingClass.isPresent()) {
@@ -96,18 +86,15 @@ public final class UserFunctions {
   public FunctionDefinition pinToJars(
       SqlNode source, String name, String className, String methodName) {
     try {
-      return new FunctionDefinition(name, className, methodName, jarHashes.get());
+      var function = new FunctionDefinition(name, className, methodName, jarHashes.get());
+      return function.withSignature(getSignature(source, findMethod(source, function)));
     } catch (UncheckedIOException e) {
       throw new SqlException(source, "cannot read the UDF jars: " + e.getCause());
     }
   }
 
-  public FunctionReplacement createReplacement(SqlNode source, FunctionDefinition function) {
-    return new FunctionReplacement(function, getSignature(source, findMethod(source, function)));
-  }
-
   public Expression bindCall(SqlCall call, FunctionDefinition function, Arguments arguments) {
-    Signature signature = getSignature(call, findMethod(call, function));
+    FunctionSignature signature = getSignature(call, findMethod(call, function));
     int arity = signature.parameters().size();
     BuiltinFunctions.checkArity(call, arity, arity);
     List<Expression> operands = new ArrayList<>();
@@ -153,8 +140,8 @@ public final class UserFunctions {
     return methods.getFirst();
   }
 
-  private static Signature getSignature(SqlNode source, Method method) {
-    return new Signature(
+  private static FunctionSignature getSignature(SqlNode source, Method method) {
+    return new FunctionSignature(
         getSqlType(source, method.getReturnType()),
         Arrays.stream(method.getParameterTypes()).map(type -> getSqlType(source, type)).toList());
   }

@@ -1,34 +1,16 @@
 package dev.spillway.log.state.window;
 
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Gives earlier versions of a view the functions of its latest one. A call changes only if the
- * latest version calls a function of the same name and types, so the view's state keeps its layout.
+ * Gives earlier versions of a view the catalog's {@code functions}. A call changes only if the
+ * function of its name has the same types, so the view's state keeps its layout.
  */
-public final class FunctionRebinder {
-  private record Signature(String name, DataType resultType, List<DataType> argumentTypes) {
-    static Signature of(Expression.UdfCall call) {
-      return new Signature(
-          call.function().name(),
-          call.type(),
-          call.arguments().stream().map(Expression::type).toList());
-    }
-  }
-
-  private final Map<Signature, FunctionDefinition> functionsBySignature = new HashMap<>();
-
-  public FunctionRebinder(ViewDefinition latest) {
-    latest.listRecordExpressions().forEach(this::addFunctions);
-  }
-
+public record FunctionRebinder(List<FunctionDefinition> functions) {
   ViewDefinition rebindView(ViewDefinition view) {
     return view.mapRecordExpressions(this::rebindCalls);
   }
@@ -38,20 +20,15 @@ public final class FunctionRebinder {
         plan.views().stream().map(view -> view.id() == viewId ? rebindView(view) : view).toList());
   }
 
-  private void addFunctions(Expression root) {
-    if (root instanceof Expression.UdfCall call) {
-      functionsBySignature.put(Signature.of(call), call.function());
-    }
-    root.arguments().forEach(this::addFunctions);
-  }
-
   private Expression rebindCalls(Expression root) {
     Expression copy = root.mapArguments(this::rebindCalls);
-    return copy instanceof Expression.UdfCall call
-        ? new Expression.UdfCall(
-            call.type(),
-            functionsBySignature.getOrDefault(Signature.of(call), call.function()),
-            call.arguments())
-        : copy;
+    if (copy instanceof Expression.UdfCall call) {
+      for (FunctionDefinition function : functions) {
+        if (function.canReplace(call)) {
+          return new Expression.UdfCall(call.type(), function, call.arguments());
+        }
+      }
+    }
+    return copy;
   }
 }
