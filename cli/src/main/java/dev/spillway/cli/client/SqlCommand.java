@@ -94,6 +94,6 @@ public final class SqlCommand extends ClientCommand {
   private void printChanges(JsonNode response) {
     List<String> changes = SqlMessages.describeChanges(response);
     (changes.isEmpty() ? List.of("no changes") : changes).forEach(getOutput()::println);
-    SqlMessages.findWarning(response).ifPresent(this::printDiagnostic);
+    SqlMessages.listDiagnostics(response).forEach(this::printDiagnostic);
   }
 }

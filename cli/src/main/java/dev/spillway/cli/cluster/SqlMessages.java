@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.sql.SqlFile;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The requests and responses of {@code /v1/sql}, for {@code sql} and {@code cluster start}. */
 public final class SqlMessages {
@@ -36,7 +37,22 @@ public final class SqlMessages {
         .toList();
   }
 
-  public static Optional<String> findWarning(JsonNode response) {
+  /** Returns what the user may not expect: views that start later, and files that differ. */
+  public static List<String> listDiagnostics(JsonNode response) {
+    Stream<String> starts =
+        response
+            .path("changes")
+            .valueStream()
+            .filter(change -> change.has("start_time"))
+            .map(
+                change ->
+                    "view %s starts at %s, and omits the events before that time"
+                        .formatted(
+                            change.path("name").asText(), change.path("start_time").asText()));
+    return Stream.concat(starts, findWarning(response).stream()).toList();
+  }
+
+  private static Optional<String> findWarning(JsonNode response) {
     List<String> differences =
         response.path("differences").valueStream().map(JsonNode::asText).toList();
     return differences.isEmpty()

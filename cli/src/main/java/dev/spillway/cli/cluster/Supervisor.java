@@ -310,7 +310,7 @@ final class Supervisor implements Provisioner, AutoCloseable {
       Optional<JsonNode> response = client.applyChangedFiles(sqlFiles);
       if (response.isPresent()) {
         SqlMessages.describeChanges(response.get()).forEach(output::println);
-        SqlMessages.findWarning(response.get()).ifPresent(output::println);
+        SqlMessages.listDiagnostics(response.get()).forEach(output::println);
         return;
       }
       Thread.sleep(POLL_INTERVAL);

@@ -31,6 +31,7 @@ public interface NodeService {
    * The outcome of a script.
    *
    * @param effectiveMillis the time from which each created or changed view counts events
+   * @param laterStarts by id, when each new view starts that omits input which arrives from now on
    * @param discardedWindows by the id of each dropped view
    * @param differences the definitions that are still not as the applied files state them
    */
@@ -38,6 +39,7 @@ public interface NodeService {
       Catalog before,
       Catalog after,
       long effectiveMillis,
+      Map<Integer, Long> laterStarts,
       Map<Integer, DiscardedWindows> discardedWindows,
       List<String> differences) {}
 

@@ -224,6 +224,7 @@ public final class CatalogService implements LogListener {
                         base.catalog,
                         edit.script.catalog(),
                         getEffectiveMillis(state, base.catalog, edit.script, commitMillis.get()),
+                        findLaterStarts(state, base.catalog, edit.script.catalog()),
                         Map.copyOf(discardedWindows),
                         edit.differences))
             .join();
@@ -330,6 +331,22 @@ public final class CatalogService implements LogListener {
     boolean createsTable =
         after.tables().stream().anyMatch(table -> before.findTable(table.id()).isEmpty());
     return createsTable ? Math.max(effectiveMillis, commitMillis) : effectiveMillis;
+  }
+
+  /**
+   * The start of a view by event time is an event time, which no clock can tell from the present.
+   */
+  private static Map<Integer, Long> findLaterStarts(
+      SequencerState state, Catalog before, Catalog after) {
+    Map<Integer, Long> starts = new HashMap<>();
+    for (ViewDefinition view : after.views()) {
+      long startMillis = state.getWindows().findDefinitionStart(view.id()).orElse(0L);
+      if (before.findView(view.id()).isEmpty()
+          && startMillis > (view.isByEventTime() ? 0 : state.getTimeMillis())) {
+        starts.put(view.id(), startMillis);
+      }
+    }
+    return starts;
   }
 
   private static boolean isTableRedefined(ViewDefinition view, Catalog before, Catalog after) {

@@ -277,7 +277,8 @@ final class FakeNode implements NodeService {
           precondition.checkRevision(getRevision());
           Catalog before = catalog;
           catalog = PLANNER.apply(catalog, script);
-          return new SqlResult(before, catalog, FakeResults.ORIGIN_MILLIS, Map.of(), List.of());
+          return new SqlResult(
+              before, catalog, FakeResults.ORIGIN_MILLIS, Map.of(), Map.of(), List.of());
         });
   }
 

@@ -151,7 +151,14 @@ final class CatalogJson {
         changes, "function", after.functions(), FunctionDefinition::name, before::findFunction);
     addCreations(changes, "table", after.tables(), TableDefinition::name, before::findTable);
     addCreations(changes, "query", after.queries(), NamedQuery::name, before::findQuery);
-    addCreations(changes, "view", after.views(), ViewDefinition::name, before::findView);
+    for (ViewDefinition view : after.views()) {
+      addCreations(changes, "view", List.of(view), ViewDefinition::name, before::findView);
+      Long startMillis = result.laterStarts().get(view.id());
+      if (startMillis != null) {
+        ((ObjectNode) changes.get(changes.size() - 1))
+            .put("start_time", Json.formatTime(startMillis));
+      }
+    }
   }
 
   private static <T> void addCreations(

@@ -9,6 +9,7 @@ import dev.spillway.server.http.protocol.ApiException;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Route;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -72,6 +73,17 @@ public final class CatalogLookup {
               + name
               + "' has no aggregate, so it is a named query that publishes nothing;"
               + " use CREATE MATERIALIZED VIEW, or read it in a view with a window and GROUP BY");
+    }
+    Optional<TableDefinition> table = cluster.catalog().findTable(name);
+    if (table.isPresent() && request.getUser().canDescribe(name)) {
+      String remedy =
+          table.get().isKeyed()
+              ? "read a row by its key with spillway row, or GET /v1/tables/%s/rows"
+              : "publish its events with CREATE MATERIALIZED VIEW name AS SELECT * FROM %s";
+      throw new ApiException(
+          404,
+          "unknown_view",
+          ("'%s' is a table, which publishes nothing; " + remedy).formatted(name, name));
     }
     return cluster
         .catalog()
