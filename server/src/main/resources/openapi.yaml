@@ -767,8 +767,8 @@ components:
         name: {type: string}
         table: {type: string}
         window_ms: {type: integer, description: "From one window's end to the next: the step."}
-        window_kind: {enum: [tumble, hop, cumulate]}
-        window_size_ms: {type: integer, description: The length of the longest window.}
+        window_kind: {enum: [tumble, hop, cumulate, unbounded]}
+        window_size_ms: {type: integer, description: "The length of the longest window, or of a step if the kind is unbounded."}
         window_time: {enum: [arrival, event]}
         sql: {type: string}
         effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
@@ -806,6 +806,7 @@ components:
               action: {type: string, enum: [created, replaced, dropped]}
               type: {type: string, enum: [table, view, query, function]}
               name: {type: string}
+              start_time: {type: string, format: date-time, description: "The start of a created view, if that is in the future or is an event time."}
               discarded_from: {type: string, format: date-time, description: The start of a dropped view's first unpublished window.}
               discarded_window_count: {type: integer, description: A dropped view's unpublished windows that had input.}
               discarded_event_count: {type: integer, description: The acknowledged events of those windows.}

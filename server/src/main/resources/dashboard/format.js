@@ -66,6 +66,9 @@ export function formatWindowLength(millis) {
 /** @param {View} view */
 export function describeWindows(view) {
   const [size, step] = [view.window_size_ms, view.window_ms].map(formatWindowLength);
+  if (view.window_kind === "unbounded") {
+    return `${step} of updates`;
+  }
   if (view.window_kind === "cumulate") {
     return `${step} step of a cumulative window of ${size}`;
   }

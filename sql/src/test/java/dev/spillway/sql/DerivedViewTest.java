@@ -177,7 +177,7 @@ class DerivedViewTest {
           SELECT 1 FROM a JOIN b ON a.window_end = a.window_end AND a.k = b.id --> ON must include
           SELECT 1 FROM a JOIN b ON $same --> an equality for each GROUP BY key of one side
           SELECT 1 FROM a LEFT JOIN pairs b ON $same AND a.k = b.k --> of the right side
-          SELECT 1 FROM a FULL JOIN b ON $same AND a.k = b.id --> FULL JOIN is not supported
+          SELECT 1 FROM a FULL JOIN b ON $same AND a.k = b.id --> a FULL JOIN needs the same GROUP BY keys
           SELECT 1 FROM a, b WHERE $same AND a.k = b.id --> expected [LEFT] JOIN
           SELECT SUM(addLength(1, tag)) FROM pairs $group --> cannot run after the aggregate
           SELECT COUNT(*) FROM TABLE(TUMBLE(TABLE a, DESCRIPTOR(window_time), INTERVAL '1.5' SECOND)) $group --> must end with those

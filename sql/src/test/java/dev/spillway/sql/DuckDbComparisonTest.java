@@ -153,6 +153,42 @@ class DuckDbComparisonTest {
         .isEqualTo(events.getRecords().size());
   }
 
+  /** A subscriber that keeps the latest row of each key has the result of all input so far. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void updatingViewsMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(~seed).split().split().nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(200));
+    execute(events.getDuckDbScript() + "; CREATE OR REPLACE TABLE all_events AS FROM events");
+    Sql query =
+        random.nextInt(3) == 0
+            ? RandomQuery.generateDeduplication(random)
+            : RandomQuery.generateWithoutHaving(random);
+    String sql = RandomQuery.removeWindows(query.spillway());
+    var windows =
+        new LongWindowPipeline(sql, events.getRecords(), random.nextLong()).finishWindows();
+    Map<List<JsonNode>, String> rowsByKey = new HashMap<>();
+    for (LongWindowPipeline.WindowRows window : windows) {
+      List<JsonNode> rows = new LocalPipeline.Result(window.rows(), 0).parseRows();
+      for (int index = 0; index < rows.size(); index++) {
+        JsonNode row = rows.get(index);
+        rowsByKey.put(
+            Stream.of("key0", "key1", "key2").map(row::path).toList(), window.rows().get(index));
+      }
+      if (window.equals(windows.getLast()) || random.nextInt(windows.size()) < WINDOWS_PER_QUERY) {
+        execute(
+            "CREATE OR REPLACE TABLE events AS FROM all_events WHERE rowid < "
+                + window.endRecord());
+        assertSameRows(
+            new LocalPipeline.Result(List.copyOf(rowsByKey.values()), 0),
+            query.duckDb(),
+            seed,
+            sql);
+      }
+    }
+    assertThat(windows.getLast().rows()).as("the rows of a step without input").isEmpty();
+  }
+
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
   void viewsOverViewsMatchDuckDb(long seed) throws SQLException, IOException {
@@ -195,12 +231,16 @@ class DuckDbComparisonTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listSeeds")
-  void joinsAndSecondAggregationsMatchDuckDb(long seed) throws SQLException, IOException {
+  void joinsSecondAggregationsAndDeduplicationsMatchDuckDb(long seed)
+      throws SQLException, IOException {
     Random random = new Random(new SplittableRandom(~seed).split().nextLong());
     Map<Integer, List<String>> records = loadTwoTables(random);
 
     for (Sql query :
-        List.of(RandomQuery.generateJoin(random), RandomQuery.generateSecondAggregation(random))) {
+        List.of(
+            RandomQuery.generateJoin(random),
+            RandomQuery.generateSecondAggregation(random),
+            RandomQuery.generateDeduplication(random))) {
       assertSameRows(
           runView(query.spillway(), records, random), query.duckDb(), seed, query.spillway());
     }
@@ -209,6 +249,13 @@ class DuckDbComparisonTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT k, a.k AS left_k, a.n, o.n AS m FROM $byKey a LEFT JOIN $orders o USING ($bounds k)",
+        "SELECT k, o.k AS right_k, a.n FROM $byKey a RIGHT JOIN $orders o USING ($bounds k)",
+        "SELECT k, tag, p.n, a.n AS total, o.n AS m FROM $byPair p JOIN $byKey a USING ($bounds k) LEFT JOIN $orders o USING ($bounds k)",
+        "SELECT * FROM (SELECT $bounds k, n FROM $byKey a) AS l JOIN (SELECT $bounds k, n AS m FROM $orders o) AS r USING ($bounds k)",
+        "SELECT k, a.k AS left_k, o.k AS right_k, a.n, o.n AS m FROM $byKey a FULL JOIN $orders o USING ($bounds k)",
+        "SELECT a.n, COUNT(*) AS c, COUNT(k) AS known, SUM(o.n) AS m FROM $byKey a FULL JOIN $orders o USING ($bounds k) GROUP BY $bounds a.n",
+        "SELECT COALESCE(a.k, o.k) AS k, a.n, o.n AS m FROM $byKey a FULL JOIN $orders o ON $sameWindow(a, o) AND (a.k IS NOT DISTINCT FROM o.k) ",
         // Nexmark's q5
         "SELECT a.k, a.n FROM $byKey a JOIN (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m ON $sameWindow(a, m) AND a.n >= m.most",
         "SELECT a.k, m.most FROM (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m JOIN $byKey a ON $sameWindow(a, m) AND a.n = m.most",
@@ -290,6 +337,7 @@ class DuckDbComparisonTest {
         "SELECT r.k, title FROM $groups r JOIN products $asOf p ON r.k = p.id QUALIFY RANK() OVER (PARTITION BY $bounds ORDER BY n * rate DESC) <= 3",
         "SELECT title, COUNT(*) AS n, SUM(k * rate) AS fee FROM $records r LEFT JOIN products $asOf p ON r.k = p.id $groupBy title",
         "SELECT k, COUNT(*) AS n FROM $records r JOIN products $asOf p ON r.k = p.id $groupBy k",
+        "SELECT title, SUM(units) AS units, COUNT(s.title) AS n FROM $records r JOIN products $asOf p ON r.k = p.id LEFT JOIN stock $asOf s USING (id, title) $groupBy title",
         "SELECT p.id, COUNT(*) AS n, MAX(UPPER(title)) AS loud FROM $records r LEFT JOIN products $asOf p ON r.k = p.id AND rate > 0.3 AND k > 1 $groupBy p.id",
         "SELECT k, COUNT(*) AS n FROM $records r LEFT JOIN products $asOf p ON r.k = p.id WHERE p.id IS NULL OR rate < 0.5 $groupBy k",
         "SELECT title, COUNT(DISTINCT parent_id) AS n FROM $records r LEFT JOIN products $asOf p ON p.id = r.k * 0.5 $groupBy title",
@@ -414,7 +462,7 @@ class DuckDbComparisonTest {
             case BOOLEAN -> node.booleanValue();
             default -> node.textValue();
           };
-      if (!member.getKey().equals("window_end")) {
+      if (!member.getKey().startsWith("window_")) {
         values.add(member.getKey() + "=" + normalizeValue(value));
       }
     }

@@ -109,7 +109,7 @@ class FlinkScriptTest {
             "line 15, column 9: RAND is not deterministic.*",
             "line 17, column 36: AT TIME ZONE .*CONVERT_TZ.*",
             "line 18, column 28: OVER supports only .*HOP.*",
-            "line 19, .*write CREATE VIEW.*",
+            "line 19, .*write CREATE MATERIALIZED VIEW sink AS.*",
             "line 20, .*spillway status.*",
             "line 21, column 8: .*no closing quote");
 

@@ -9,6 +9,7 @@ import dev.spillway.engine.ResultEncoder;
 import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.batch.BatchRange;
+import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -58,7 +59,9 @@ final class LongWindowPipeline {
   private List<RunningState> states = List.of();
 
   LongWindowPipeline(String query, List<String> records, long seed) {
-    plan = Fixtures.planViews(query);
+    Catalog catalog =
+        Fixtures.applyScript(Fixtures.CATALOG, "CREATE MATERIALIZED VIEW v AS " + query);
+    plan = catalog.getTablePlan(catalog.tables().getFirst());
     view = plan.views().getFirst();
     executor = new TaskExecutor(plan, getClass().getClassLoader());
     this.records = records;
@@ -120,6 +123,9 @@ final class LongWindowPipeline {
       if (random.nextInt(40) == 0) {
         rebuildStates(end);
       }
+    }
+    if (window.isUnbounded()) {
+      states.forEach(RunningState::close);
     }
     assertThat(states).allMatch(state -> state.getGroupCount() == 0);
     assertThat(storedBlocks).isEmpty();

@@ -64,6 +64,9 @@ class LongWindowTest {
         "SELECT s, COUNT(DISTINCT b) FROM $windows $group, s"
             + RANKED
             + " ORDER BY PERCENTILE(d, 0.5)) <= 9",
+        "SELECT tag, SUM(DISTINCT d), AVG(DISTINCT b), SUM(DISTINCT CAST(b AS DECIMAL(30, 2))) FROM $windows $group, tag",
+        "SELECT k, COUNT(*), SUM(d), COUNT(DISTINCT tag), LAST_VALUE(s) FROM events GROUP BY k",
+        "SELECT k, s, i FROM events QUALIFY ROW_NUMBER() OVER (PARTITION BY k ORDER BY arrival) = 1",
         "SELECT MIN(s), MAX(s || s), FIRST_VALUE(s), VAR_POP(b) FROM $windows $group",
         "SELECT k, MAX(d), SUM(d), COUNT(DISTINCT tag), LAST_VALUE(b) FROM $windows $group, k HAVING COUNT(*) = 3",
         "SELECT k FROM $windows $group, k" + RANKED + " ORDER BY MIN(arrival), MAX(d)) <= 4",

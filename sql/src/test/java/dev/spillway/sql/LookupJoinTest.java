@@ -56,6 +56,36 @@ class LookupJoinTest {
             "{'k':2,'w':null,'tag':null,'twice':null,'unit':null,'length_':null,'title':null}");
   }
 
+  /** Only the first record passes. Each other one would fail in the key or in the WHERE. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM $windows e JOIN t FOR SYSTEM_TIME AS OF e.arrival ON id = CAST(s AS INT) WHERE 6 / k > 2 $group, k",
+        "SELECT k FROM $windows e LEFT JOIN t FOR SYSTEM_TIME AS OF e.arrival ON id = CAST(s AS INT) WHERE id IS NOT NULL AND 6 / k > 2 $group, k",
+        "SELECT k FROM $windows e JOIN t FOR SYSTEM_TIME AS OF e.arrival ON id = CAST(s AS INT) LEFT JOIN UNNEST(sizes) AS size ON TRUE WHERE 6 / k > 2 $group, k",
+        "SELECT k FROM (SELECT window_time, k, s FROM $windows $group, window_time, k, s) r JOIN t FOR SYSTEM_TIME AS OF r.window_time ON id = CAST(s AS INT) WHERE 6 / k > 2",
+      })
+  void joinAndWhereGuardEachOther(String query) {
+    String declaration = "(id INT PRIMARY KEY NOT ENFORCED)";
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG, "CREATE TABLE t " + declaration + "; CREATE VIEW v AS " + query);
+    List<String> records =
+        List.of(
+            "{\"k\":1,\"s\":\"7\"}",
+            "{\"k\":3,\"s\":\"x\"}",
+            "{\"s\":\"x\"}",
+            "{\"k\":0,\"s\":\"8\"}");
+    var pipeline =
+        new LocalPipeline(
+            catalog.getTablePlan(catalog.tables().getFirst()),
+            LocalPipeline.encode(records),
+            Map.of("t", new LocalTable(declaration).write("{'id':7}")),
+            0);
+
+    assertThat(pipeline.finishView(0)).isEqualTo(new LocalPipeline.Result(List.of("{\"k\":1}"), 0));
+  }
+
   @Test
   void columnsOfEachTypeAreJoinedBeforeTheAggregate() {
     String columns =

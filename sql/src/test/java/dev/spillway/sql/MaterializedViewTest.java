@@ -28,6 +28,34 @@ class MaterializedViewTest {
   }
 
   @Test
+  void nestedColumnsHaveOnlyTheirDeclaredMembersAndTypes() throws IOException {
+    LocalPipeline pipeline =
+        runQuery(
+            "SELECT device, items, sizes, labels, items[1] AS item FROM events",
+            0,
+            """
+            {"device": {"os": "a\\"", "secret": 1, "screen": {"width": "7"}}, "sizes": [ 1, null, "3" ],
+             "items": [{"SKU": 5, "secret": 1}, null, {"quantity": 2, "sku": "\\u00e9"}],
+             "labels": {"a": 1, "b\\n": {"c": [ 1 ]}, "a": "2"}}""",
+            "{\"device\":{},\"items\":[],\"labels\":{}}",
+            "{\"items\":[{},{\"quantity\":\"many\"}]}",
+            "{}");
+
+    assertThat(pipeline.finishView(0).rows())
+        .map(row -> row.replace('"', '\''))
+        .containsExactly(
+            "{'device':{'os':'a\\'','screen':{'width':7}},'items':[{'sku':'5','quantity':null},null,{'sku':'é','quantity':2}],'sizes':[1,null,3],'labels':{'b\\u000a':'{\\'c\\':[1]}','a':'2'},'item':{'sku':'5','quantity':null}}",
+            "{'device':{'os':null,'screen':null},'items':[],'sizes':null,'labels':{},'item':null}",
+            "{'device':null,'items':null,'sizes':null,'labels':null,'item':null}");
+    assertThat(pipeline.finishDeadLetters().parseRows())
+        .singleElement()
+        .satisfies(
+            row ->
+                assertThat(row.path("reason").asText())
+                    .startsWith("column items: element 2: member quantity"));
+  }
+
+  @Test
   void failingRecordIsADeadLetterWithoutAnyRow() throws IOException {
     for (long seed = 0; seed < 20; seed++) {
       LocalPipeline pipeline =
@@ -129,7 +157,9 @@ class MaterializedViewTest {
       CREATE OR REPLACE VIEW alerts AS SELECT k FROM events --> write MATERIALIZED VIEW, or DROP VIEW
       CREATE MATERIALIZED VIEW v AS SELECT k AS _error FROM events --> _error is reserved
       CREATE MATERIALIZED VIEW v AS SELECT k FROM TABLE(HOP(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '2' SECOND)) --> needs a GROUP BY
-      CREATE MATERIALIZED VIEW v AS SELECT COUNT(*) FROM events --> an aggregation needs a window
+      CREATE VIEW v AS SELECT COUNT(*) FROM events --> or write CREATE MATERIALIZED VIEW
+      INSERT INTO events VALUES (1) --> spillway produce events
+      SELECT k FROM events --> CREATE MATERIALIZED VIEW name AS SELECT ..., and follow it with spillway tail
       """)
   void refusesScript(String script, String reason) {
     assertThatThrownBy(() -> applyScript(ALERTS, script))

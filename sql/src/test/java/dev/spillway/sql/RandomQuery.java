@@ -135,7 +135,13 @@ final class RandomQuery {
       String operator = random.nextInt(4) == 0 ? "IS NOT DISTINCT FROM" : "=";
       condition.append(" AND (l.key%1$d %2$s r.key%1$d)".formatted(index, operator));
     }
+    // The equality of a constant or repeated key would be a further condition.
+    boolean canBeFull =
+        right.keys.size() == left.keys.size()
+            && Fixtures.planView(left.printAggregation().spillway()).groupKeys().size()
+                == left.keys.size();
     if (random.nextInt(3) == 0) {
+      canBeFull = false;
       condition.append(
           " AND l.value%d <= r.value%d"
               .formatted(left.aggregates.size() - 1, right.aggregates.size() - 1));
@@ -145,21 +151,60 @@ final class RandomQuery {
         .forEach(index -> items.append(", r.key%1$d AS right_key%1$d".formatted(index)));
     IntStream.range(0, right.aggregates.size())
         .forEach(index -> items.append(", r.value%1$d AS right_value%1$d".formatted(index)));
+    String joinType =
+        canBeFull && random.nextBoolean() ? "FULL " : random.nextBoolean() ? "LEFT " : "";
     Sql rightQuery = right.printAggregation();
     Sql joined =
         Sql.format(
-            "SELECT "
-                + items
-                + " FROM (%s) AS l "
-                + (random.nextBoolean() ? "LEFT " : "")
-                + "JOIN (%s) AS r ON %s"
-                + condition,
+            "SELECT " + items + " FROM (%s) AS l " + joinType + "JOIN (%s) AS r ON %s" + condition,
             left.printAggregation(),
             new Sql(
                 Fixtures.expand(rightQuery.spillway()).replace("TABLE events", "TABLE orders"),
                 rightQuery.duckDb().replace("FROM events", "FROM orders")),
             new Sql("l.window_end = r.window_end", "TRUE"));
-    return random.nextInt(3) == 0 ? left.addTopK(joined) : joined;
+    // The bounds of a FULL JOIN can be NULL, so they cannot partition a top-k.
+    return random.nextInt(3) == 0 && !joinType.equals("FULL ") ? left.addTopK(joined) : joined;
+  }
+
+  static Sql generateWithoutHaving(Random random) {
+    Sql query = new RandomQuery(random).printAggregation();
+    return new Sql(
+        query.spillway().replaceFirst(" HAVING .*", ""),
+        query.duckDb().replaceFirst(" HAVING .*", ""));
+  }
+
+  /** Returns the form of an aggregation or a deduplication that has no windows. */
+  static String removeWindows(String query) {
+    return query
+        .replace("$windows", "events")
+        .replace("SELECT window_end, ", "SELECT ")
+        .replace("window_start, window_end", "'all'");
+  }
+
+  /** Returns a query that keeps the first or last row of each key. */
+  static Sql generateDeduplication(Random random) {
+    RandomQuery query = new RandomQuery(random);
+    Sql items = Sql.format("0 AS zero");
+    Sql partition = new Sql("window_start, window_end", "0");
+    for (int index = 0; index < query.keys.size(); index++) {
+      items = Sql.format("%s, %s AS key" + index, items, query.keys.get(index));
+      partition = Sql.format("%s, %s", partition, query.keys.get(index));
+    }
+    for (int index = random.nextInt(4); index > 0; index--) {
+      items =
+          Sql.format(
+              "%s, %s AS value" + index,
+              items,
+              query.expressions.generate(query.expressions.pickType(RandomExpressions.TYPES), 1));
+    }
+    return Sql.format(
+        "SELECT * FROM (SELECT %s, ROW_NUMBER() OVER (PARTITION BY %s ORDER BY %s) AS row_num FROM %s) AS t WHERE row_num <= 1",
+        items,
+        partition,
+        random.nextBoolean()
+            ? new Sql("arrival", "rowid, n")
+            : new Sql("arrival DESC", "rowid DESC, n DESC"),
+        new Sql(query.source.spillway(), query.source.duckDb()));
   }
 
   /** Returns an aggregation of the rows of a random one, by at most one of its columns. */
@@ -197,8 +242,14 @@ final class RandomQuery {
       case 8 -> generateVariance(filter);
       case 9, 10 -> generateFirstOrLast(anyValue, filter);
       default ->
-          Sql.format("SUM(%s)%s", expressions.generate(expressions.pickType("ILFDW"), 3), filter);
+          Sql.format(
+              "SUM(%s%s)%s",
+              pickQuantifier(), expressions.generate(expressions.pickType("ILFDW"), 3), filter);
     };
+  }
+
+  private Sql pickQuantifier() {
+    return Sql.format(random.nextInt(3) == 0 ? "DISTINCT " : "");
   }
 
   private Sql generatePairCount(Sql first, Sql filter) {
@@ -245,7 +296,8 @@ final class RandomQuery {
 
   /** DuckDB averages in floating point, so the exact value comes from integer division. */
   private Sql generateAverage(Sql filter) {
-    Sql value = expressions.generate(expressions.pickType("ILD"), 2);
+    Sql value =
+        Sql.format("%s%s", pickQuantifier(), expressions.generate(expressions.pickType("ILD"), 2));
     String sum = "(SUM(%s)%s * 1000000)::HUGEINT".formatted(value.duckDb(), filter.duckDb());
     String count = "COUNT(%s)%s".formatted(value.duckDb(), filter.duckDb());
     return new Sql(

@@ -120,7 +120,7 @@ class RefusalTest {
       SELECT ROW_NUMBER() OVER ^(ORDER BY k) FROM $windows $group, k --> PARTITION BY must include window_start
       SELECT ROW_NUMBER() OVER (PARTITION BY window_end, ^COUNT(*) ORDER BY k) FROM $windows $group, k --> only the window bounds and group keys
       SELECT ^LAG(k) OVER (PARTITION BY window_end ORDER BY k) FROM $windows $group, k --> OVER supports only ROW_NUMBER(), RANK() and DENSE_RANK()
-      SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows --> its input needs a GROUP BY
+      SELECT ^ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY k) FROM $windows --> For a top-k, GROUP BY
       """)
   void refusesQuery(String query, String reason) {
     assertRefusal("CREATE VIEW v AS\n" + query, reason);
@@ -166,7 +166,7 @@ class RefusalTest {
       CREATE FUNCTION f AS ^'com.example.Missing.run' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'java.lang.System.lineSeparator' --> is not in a UDF jar
       CREATE FUNCTION f AS ^'com.example.CountChar' --> a function class of Flink
-      CREATE MATERIALIZED VIEW v AS ^SELECT device FROM events --> a result column must be a scalar
+      CREATE TABLE t (^payload BYTES) --> holds its Base64 text
       CREATE FUNCTION f AS ^'run' --> expected 'class.method'
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.missing' --> has 0 public static methods named missing
       CREATE FUNCTION f AS ^'dev.spillway.sql.SampleFunctions.getSign' --> has 2 public static methods named getSign

@@ -31,7 +31,7 @@ public interface Accumulator {
           KeyEncoding.isFixedWidth(aggregate.type())
               ? new LongExtremeAccumulator(isMaximum)
               : new BytesExtremeAccumulator(isMaximum, List.of());
-      case COUNT_DISTINCT -> new DistinctAccumulator(aggregate.argument().type());
+      case COUNT_DISTINCT, SUM_DISTINCT -> new DistinctAccumulator(aggregate);
       case APPROX_COUNT_DISTINCT -> new SketchAccumulator();
       case PERCENTILE, APPROX_PERCENTILE -> new PercentileAccumulator(aggregate);
       case VAR_POP -> new VarianceAccumulator(aggregate.argument().type(), false);

@@ -1,29 +1,37 @@
 package dev.spillway.engine.aggregate;
 
 import dev.spillway.engine.aggregate.values.ValueSet;
+import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.KeyEncoding;
 import dev.spillway.engine.vector.Selection;
 import dev.spillway.engine.vector.ValueVector;
+import java.util.Arrays;
 
-/** COUNT(DISTINCT). It keeps the values themselves, so a collision of hashes changes no result. */
+/**
+ * COUNT(DISTINCT) and SUM(DISTINCT). It keeps the values themselves, so a collision of hashes
+ * changes no result.
+ */
 final class DistinctAccumulator extends ValueSetAccumulator {
+  private final Aggregate aggregate;
   private final DataType argumentType;
 
-  DistinctAccumulator(DataType argumentType) {
-    this(argumentType, false);
+  DistinctAccumulator(Aggregate aggregate) {
+    this(aggregate, false);
   }
 
-  private DistinctAccumulator(DataType argumentType, boolean isSliding) {
-    super(false, !KeyEncoding.isFixedWidth(argumentType), isSliding);
-    this.argumentType = argumentType;
+  private DistinctAccumulator(Aggregate aggregate, boolean isSliding) {
+    super(false, !KeyEncoding.isFixedWidth(aggregate.argument().type()), isSliding);
+    this.aggregate = aggregate;
+    argumentType = aggregate.argument().type();
   }
 
   @Override
   public SlidingAccumulator createSliding() {
-    return new DistinctAccumulator(argumentType, true);
+    return new DistinctAccumulator(aggregate, true);
   }
 
   @Override
@@ -50,15 +58,49 @@ final class DistinctAccumulator extends ValueSetAccumulator {
 
   @Override
   protected void loadSets(ValueSet set, ValueSet pendingSet, ValueVector result, int row) {
-    result.setRaw(row, countUnion(set, pendingSet));
+    if (aggregate.function() == AggregateFunction.SUM_DISTINCT) {
+      loadSum(readUnion(set, pendingSet), result, row);
+    } else {
+      result.setRaw(row, countUnion(set, pendingSet));
+    }
   }
 
   @Override
   protected void loadRanges(Iterable<ValueSet> ranges, ValueVector result, int row) {
+    if (aggregate.function() == AggregateFunction.SUM_DISTINCT) {
+      loadSum(ranges, result, row);
+      return;
+    }
     long count = 0;
     for (ValueSet range : ranges) {
       count += range.getSize();
     }
     result.setRaw(row, count);
+  }
+
+  /** Passes each value once to an ordinary SUM, which has the result's rounding and its range. */
+  private void loadSum(Iterable<ValueSet> ranges, ValueVector result, int row) {
+    Accumulator sum =
+        Accumulator.create(
+            new Aggregate(
+                AggregateFunction.SUM, aggregate.argument(), aggregate.filter(), aggregate.type()));
+    sum.grow(1);
+    ValueVector value = new ValueVector(argumentType, new ByteArena(0), 1);
+    Selection firstRow = new Selection(1);
+    firstRow.selectAll(1);
+    int[] groupByRow = {0};
+    for (ValueSet range : ranges) {
+      range.forEachEntry(
+          (text, key) -> {
+            if (KeyEncoding.isFixedWidth(argumentType)) {
+              value.setRaw(0, KeyEncoding.fromSortable(argumentType, key));
+            } else {
+              value.arena.setSize(0);
+              KeyEncoding.decode(Arrays.copyOf(text, text.length + Long.BYTES), 0, value, 0);
+            }
+            sum.addRows(value, firstRow, groupByRow);
+          });
+    }
+    sum.load(0, result, row);
   }
 }

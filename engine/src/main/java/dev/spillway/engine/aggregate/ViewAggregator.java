@@ -5,7 +5,6 @@ import dev.spillway.engine.expression.ExpressionCompiler;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.vector.ByteArena;
@@ -137,8 +136,7 @@ public final class ViewAggregator implements RecordAggregator {
       int row = passingRows.rows[index];
       long byteCount = 0;
       for (ValueVector key : keyVectors) {
-        boolean isString = key.type.kind() == TypeKind.STRING && !key.isAbsent(row);
-        byteCount += isString ? ByteArena.getLength(key.values[row]) : 0;
+        byteCount += key.isText() && !key.isAbsent(row) ? ByteArena.getLength(key.values[row]) : 0;
       }
       if (byteCount > MAX_ROW_STRING_BYTES) {
         failures.add(
@@ -194,7 +192,7 @@ public final class ViewAggregator implements RecordAggregator {
   }
 
   private static void countStringBytes(ValueVector vector, Selection selection, long[] bytesByRow) {
-    for (int index = 0; vector.type.kind() == TypeKind.STRING && index < selection.count; index++) {
+    for (int index = 0; vector.isText() && index < selection.count; index++) {
       int row = selection.rows[index];
       bytesByRow[row] += vector.isAbsent(row) ? 0 : ByteArena.getLength(vector.values[row]);
     }

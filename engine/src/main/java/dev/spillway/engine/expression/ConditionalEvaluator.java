@@ -6,7 +6,8 @@ import dev.spillway.engine.vector.ValueVector;
 
 /**
  * AND, OR, CASE and COALESCE. Each argument is evaluated only for the rows that earlier ones left
- * undecided, so a skipped branch neither fails nor calls a UDF.
+ * undecided, so a skipped branch neither fails nor calls a UDF. IS_TRUE_OR_FAILED is here because
+ * it alone yields a value for a failed argument.
  */
 final class ConditionalEvaluator implements Evaluator {
   private final ScalarFunction function;
@@ -38,6 +39,7 @@ final class ConditionalEvaluator implements Evaluator {
       case AND -> evaluateLogic(0, demand == Demand.IS_TRUE);
       case OR -> evaluateLogic(1, demand == Demand.IS_FALSE);
       case CASE -> evaluateCase();
+      case IS_TRUE_OR_FAILED -> evaluateTrueOrFailed();
       default -> evaluateCoalesce();
     }
     return result;
@@ -64,6 +66,14 @@ final class ConditionalEvaluator implements Evaluator {
         }
       }
       undecided.count = keptCount;
+    }
+  }
+
+  private void evaluateTrueOrFailed() {
+    ValueVector operand = arguments[0].evaluate(undecided);
+    for (int index = 0; index < undecided.count; index++) {
+      int row = undecided.rows[index];
+      result.setBoolean(row, operand.states[row] == ValueVector.FAILED || operand.isTrue(row));
     }
   }
 

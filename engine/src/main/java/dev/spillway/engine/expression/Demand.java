@@ -24,6 +24,7 @@ enum Demand {
     return switch (call.function()) {
       case AND, OR -> this;
       case NOT -> negateIf(true);
+      case IS_TRUE_OR_FAILED -> IS_TRUE;
       case CASE -> index % 2 == 0 && !isLast ? IS_TRUE : this;
       case COALESCE -> {
         if (isLast) {

@@ -224,7 +224,8 @@ public final class ExpressionCompiler {
       return joinedTables.compileLookup(call, arguments, result);
     }
     return switch (function) {
-      case AND, OR, CASE, COALESCE -> new ConditionalEvaluator(function, demand, arguments, result);
+      case AND, OR, CASE, COALESCE, IS_TRUE_OR_FAILED ->
+          new ConditionalEvaluator(function, demand, arguments, result);
       default ->
           new CallEvaluator(
               arguments,
@@ -232,6 +233,7 @@ public final class ExpressionCompiler {
               bindMeteredFunction(call, CallEvaluator.getResults(arguments), result),
               function != ScalarFunction.IS_NULL
                   && function != ScalarFunction.CONCAT_WS
+                  && function != ScalarFunction.CREATE_ROW
                   && function != ScalarFunction.ARRAY_CONTAINS);
     };
   }
@@ -280,6 +282,8 @@ public final class ExpressionCompiler {
           row ->
               result.setFailure(
                   row, "a row of an inner aggregation has failed: " + first.getString(row));
+      case FORMAT_NESTED -> NestedValues.bindFormat(first, result);
+      case CREATE_ROW -> NestedValues.bindCreateRow(arguments, result);
       case TUPLE -> new TupleFunction(arguments, result);
       case LOOKUP ->
           new LookupFunction(

@@ -40,7 +40,8 @@ final class MeteredFunction implements RowFunction {
       case IS_NULL, IN, EQUAL, NOT_EQUAL, STARTS_WITH, ENDS_WITH -> 0;
       case REGEXP, REGEXP_EXTRACT, REGEXP_REPLACE ->
           PARSED_BYTE_COST * RegexFunctions.countInstructions(call);
-      case ITEM, CARDINALITY, ARRAY_CONTAINS, JSON_VALUE, MD5, SHA256, REVERSE -> PARSED_BYTE_COST;
+      case ITEM, FORMAT_NESTED, CARDINALITY, ARRAY_CONTAINS, JSON_VALUE, MD5, SHA256, REVERSE ->
+          PARSED_BYTE_COST;
       default -> 1;
     };
   }

@@ -136,7 +136,7 @@ public sealed class JsonCursor permits CollectionCursor {
     return value;
   }
 
-  long findMember(long object, String name) {
+  public long findMember(long object, String name) {
     int arenaSize = arena.getSize();
     arena.append(name.getBytes(StandardCharsets.UTF_8));
     long value = findMember(object, arena.getSliceFrom(arenaSize));

@@ -43,11 +43,16 @@ public enum AggregateFunction {
    * The result of any other aggregate, as it leaves the running state of a long window. A group has
    * one such value, so it is never merged with another. No stored plan has this function.
    */
-  FINISHED;
+  FINISHED,
+  /** As SUM, of the different arguments. */
+  SUM_DISTINCT;
 
   /** Returns whether the state of a group is much larger than its result. */
   public boolean hasLargeState() {
-    return this == COUNT_DISTINCT || this == APPROX_COUNT_DISTINCT || isPercentile();
+    return this == COUNT_DISTINCT
+        || this == SUM_DISTINCT
+        || this == APPROX_COUNT_DISTINCT
+        || isPercentile();
   }
 
   public boolean isPercentile() {

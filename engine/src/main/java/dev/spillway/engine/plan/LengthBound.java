@@ -39,6 +39,9 @@ public record LengthBound(
   /** The text of one letter of a DATE_FORMAT pattern. */
   private static final int PATTERN_LETTER_BYTES = 8;
 
+  /** The longest escape of one byte in a JSON string. */
+  private static final double ESCAPE_FACTOR = 6;
+
   // Case conversion can turn one code point into three.
   private static final double UPPER_CASE_FACTOR = 3;
   private static final double LOWER_CASE_FACTOR = 1.5;
@@ -84,7 +87,12 @@ public record LengthBound(
 
   /** Returns the share of {@link #sumComputedBytes} of one call, without its arguments. */
   public static double computeBytes(Expression expression, double inputBytes, boolean isWorstCase) {
-    if (expression.type().kind() != TypeKind.STRING || expression.arguments().isEmpty()) {
+    boolean isNested =
+        expression instanceof Call call
+            && (call.function() == ScalarFunction.FORMAT_NESTED
+                || call.function() == ScalarFunction.CREATE_ROW);
+    if (!isNested
+        && (expression.type().kind() != TypeKind.STRING || expression.arguments().isEmpty())) {
       return 0;
     }
     LengthBound bound = of(expression);
@@ -136,6 +144,17 @@ public record LengthBound(
     return switch (call.function()) {
       case CASE, COALESCE, GREATEST, LEAST -> combineAll(arguments, Math::max);
       case CONCAT -> sum(arguments);
+      case FORMAT_NESTED -> of(arguments.getFirst()).times(computeFormatFactor(call.type()));
+      case CREATE_ROW ->
+          arguments.stream()
+              .map(
+                  member ->
+                      of(member).times(member.type().kind() == TypeKind.STRING ? ESCAPE_FACTOR : 1))
+              .reduce(
+                  forConstant(
+                      computeNameBytes(call.type())
+                          + (double) MAX_FORMATTED_BYTES * arguments.size()),
+                  LengthBound::plus);
       case TUPLE -> sum(arguments).plus(forConstant(MAX_TUPLE_FIELD_BYTES * arguments.size()));
       case CONCAT_WS ->
           sum(arguments.subList(1, arguments.size()))
@@ -158,6 +177,25 @@ public record LengthBound(
       }
       default -> createLimit(call);
     };
+  }
+
+  /**
+   * Returns the most result bytes for each input byte. A value and its separator take at least two.
+   */
+  private static double computeFormatFactor(DataType type) {
+    double valueFactor =
+        type.fields().stream()
+            .mapToDouble(field -> computeFormatFactor(field.type()))
+            .max()
+            .orElse(MAX_FORMATTED_BYTES / 2.0);
+    return Math.max(valueFactor, computeNameBytes(type) / 2);
+  }
+
+  /** Returns the length of the text of a row whose members are all null. */
+  private static double computeNameBytes(DataType rowType) {
+    return rowType.fields().stream()
+        .mapToDouble(field -> ESCAPE_FACTOR * field.name().length() + "{'':null}".length())
+        .sum();
   }
 
   /** A declared length replaces the limit, and a bound that is probably larger. */

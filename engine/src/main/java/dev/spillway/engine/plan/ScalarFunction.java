@@ -190,5 +190,17 @@ public enum ScalarFunction {
    */
   LOOKUP,
   /** (STRING) to BOOLEAN: a failure with that reason. SQL has no name for it. */
-  RAISE
+  RAISE,
+  /** (BOOLEAN) to BOOLEAN: FALSE for FALSE and NULL, and otherwise TRUE. It never fails. */
+  IS_TRUE_OR_FAILED,
+  /**
+   * (ARRAY, MAP or ELEMENT_ROW) to the same type: its text in a result, with only the declared
+   * members, and each value converted to its type.
+   */
+  FORMAT_NESTED,
+  /**
+   * (a value for each field of the result) to ELEMENT_ROW, as FORMAT_NESTED would write it. A NULL
+   * argument is a null member, and a nested one must be formatted already.
+   */
+  CREATE_ROW
 }

@@ -38,19 +38,24 @@ public record Window(
   public enum Kind {
     TUMBLE,
     HOP,
-    CUMULATE
+    CUMULATE,
+    /**
+     * Each window starts at the epoch, and its {@code sizeMillis} is that of a step. Only an
+     * <em>updating view</em> has it, whose HAVING selects the groups with input in the last step.
+     */
+    UNBOUNDED
   }
 
-  /** Windows of a single step are always of the kind {@link Kind#TUMBLE}. */
+  /** Bounded windows of a single step are always of the kind {@link Kind#TUMBLE}. */
   public Window {
     if (stepMillis < 1
         || sizeMillis < stepMillis
         || sizeMillis % stepMillis != 0
-        || (kind == Kind.TUMBLE && sizeMillis != stepMillis)) {
+        || ((kind == Kind.TUMBLE || kind == Kind.UNBOUNDED) && sizeMillis != stepMillis)) {
       throw new IllegalArgumentException(
           "%s cannot have sizeMillis %d and stepMillis %d".formatted(kind, sizeMillis, stepMillis));
     }
-    kind = sizeMillis == stepMillis ? Kind.TUMBLE : kind;
+    kind = sizeMillis == stepMillis && kind != Kind.UNBOUNDED ? Kind.TUMBLE : kind;
     offsetMillis = Math.floorMod(offsetMillis, kind == Kind.HOP ? stepMillis : sizeMillis);
   }
 
@@ -67,6 +72,14 @@ public record Window(
 
   public static Window tumble(long sizeMillis) {
     return new Window(Kind.TUMBLE, sizeMillis, sizeMillis, 0);
+  }
+
+  public static Window unbounded(long stepMillis) {
+    return new Window(Kind.UNBOUNDED, stepMillis, stepMillis, 0);
+  }
+
+  public boolean isUnbounded() {
+    return kind == Kind.UNBOUNDED;
   }
 
   public Window withEventTime(Optional<Expression> time) {
@@ -131,9 +144,11 @@ public record Window(
 
   /** Returns the start of the window that ends at the step boundary {@code endMillis}. */
   public long getStart(long endMillis) {
-    return kind == Kind.CUMULATE
-        ? endMillis - 1 - Math.floorMod(endMillis - 1 - offsetMillis, sizeMillis)
-        : endMillis - sizeMillis;
+    return switch (kind) {
+      case TUMBLE, HOP -> endMillis - sizeMillis;
+      case CUMULATE -> endMillis - 1 - Math.floorMod(endMillis - 1 - offsetMillis, sizeMillis);
+      case UNBOUNDED -> 0;
+    };
   }
 
   public void writeTo(WireWriter writer) {

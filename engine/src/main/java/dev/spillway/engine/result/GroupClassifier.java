@@ -76,11 +76,16 @@ public final class GroupClassifier {
     return view.topK().isEmpty() && view.having().equals(Expression.Literal.TRUE);
   }
 
-  /** Returns whether the class of a group can change although its aggregates do not. */
+  /**
+   * Returns whether a group without a row can get one although its aggregates do not change. An
+   * updating view reads the window only to drop the groups that have not changed.
+   */
   public static boolean dependsOnWindow(ViewDefinition view) {
-    return reads(
-        view,
-        leaf -> leaf == Expression.Variable.WINDOW_START || leaf == Expression.Variable.WINDOW_END);
+    return !view.window().isUnbounded()
+        && reads(
+            view,
+            leaf ->
+                leaf == Expression.Variable.WINDOW_START || leaf == Expression.Variable.WINDOW_END);
   }
 
   private static boolean reads(ViewDefinition view, Predicate<Expression> isLeaf) {

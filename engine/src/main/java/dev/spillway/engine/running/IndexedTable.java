@@ -136,6 +136,10 @@ final class IndexedTable {
     if (hasUnclassifiedColdGroups) {
       return false;
     }
+    if (view.window().isUnbounded()) {
+      // A group of an updating view loses its row with the next step.
+      staleGroups.or(listedGroups);
+    }
     int[] changedGroups = table.addKeys(pending, pendingGroups);
     for (int group : changedGroups) {
       staleGroups.clear(group);

@@ -48,7 +48,7 @@ public final class AggregateBinder {
           "FIRST_VALUE",
           "LAST_VALUE");
 
-  /** The functions besides COUNT that accept DISTINCT, because it does not change their result. */
+  /** The functions whose result DISTINCT does not change. */
   private static final Set<String> IDEMPOTENT_NAMES = Set.of("MIN", "MAX", "APPROX_COUNT_DISTINCT");
 
   private static final Set<SqlKind> MODIFIER_KINDS =
@@ -99,9 +99,14 @@ public final class AggregateBinder {
     if (isDistinct && name.equals("COUNT")) {
       return bindDistinctCount(AggregateFunction.COUNT_DISTINCT, call, filter);
     }
+    if (isDistinct && (name.equals("SUM") || name.equals("AVG"))) {
+      return bindDistinctSum(name, call, filter);
+    }
     if (isDistinct && !IDEMPOTENT_NAMES.contains(name)) {
       throw new SqlException(
-          call, name + "(DISTINCT ...) is not supported; only COUNT, MIN and MAX take DISTINCT");
+          call,
+          name
+              + "(DISTINCT ...) is not supported; only COUNT, SUM, AVG, MIN and MAX take DISTINCT");
     }
     return switch (name) {
       case "APPROX_COUNT_DISTINCT" ->
@@ -119,12 +124,15 @@ public final class AggregateBinder {
     }
     Arguments arguments = recordBinder.bindArguments(name, call.getOperandList());
     return switch (name) {
-      case "AVG" -> bindAverage(arguments.getNumber(0), filter);
+      case "AVG" ->
+          computeAverage(
+              addAggregate(AggregateFunction.SUM, arguments.getNumber(0), filter),
+              addAggregate(AggregateFunction.COUNT, arguments.getNumber(0), filter));
       case "SUM" -> addAggregate(AggregateFunction.SUM, arguments.getNumber(0), filter);
       case "VAR_POP", "STDDEV_POP", "VAR_SAMP", "STDDEV_SAMP", "VARIANCE", "STDDEV" ->
           bindVariance(name, arguments.getNumber(0), filter);
       case "FIRST_VALUE", "LAST_VALUE" ->
-          addAggregate(AggregateFunction.valueOf(name), addPosition(arguments.getValue(0)), filter);
+          addOrderedValue(AggregateFunction.valueOf(name), arguments.getValue(0), filter);
       default -> addAggregate(AggregateFunction.valueOf(name), arguments.getValue(0), filter);
     };
   }
@@ -143,6 +151,16 @@ public final class AggregateBinder {
         IntStream.range(0, arguments.size()).mapToObj(arguments::getValue).toList();
     return addAggregate(
         function, values.size() == 1 ? values.getFirst() : createTuple(values), filter);
+  }
+
+  private Expression bindDistinctSum(String name, SqlCall call, Expression filter) {
+    BuiltinFunctions.checkArity(call, 1, 1);
+    Expression value =
+        limitSummandScale(recordBinder.bindArguments(name, call.getOperandList()).getNumber(0));
+    Expression sum = addAggregate(AggregateFunction.SUM_DISTINCT, value, filter);
+    return name.equals("SUM")
+        ? sum
+        : computeAverage(sum, addAggregate(AggregateFunction.COUNT_DISTINCT, value, filter));
   }
 
   private Expression bindPercentile(AggregateFunction function, SqlCall call, Expression filter) {
@@ -201,6 +219,12 @@ public final class AggregateBinder {
         : variance;
   }
 
+  /** {@code function} is FIRST_VALUE or LAST_VALUE. */
+  public Expression addOrderedValue(
+      AggregateFunction function, Expression value, Expression filter) {
+    return addAggregate(function, addPosition(value), filter);
+  }
+
   /** Returns a tuple that ends with {@code value}, and whose order is that of the view's rows. */
   private Expression addPosition(Expression value) {
     List<Expression> fields =
@@ -238,9 +262,7 @@ public final class AggregateBinder {
   }
 
   /** The sum is NULL exactly when the count is 0, so the division cannot fail. */
-  private Expression bindAverage(Expression argument, Expression filter) {
-    Expression sum = addAggregate(AggregateFunction.SUM, argument, filter);
-    Expression count = addAggregate(AggregateFunction.COUNT, argument, filter);
+  private static Expression computeAverage(Expression sum, Expression count) {
     DataType type = Types.getAverageType(sum.type());
     DataType countType = type.kind() == TypeKind.DOUBLE ? type : Types.toDecimal(count.type());
     return Expressions.call(
@@ -250,7 +272,7 @@ public final class AggregateBinder {
         Expressions.cast(count, countType));
   }
 
-  private Expression addAggregate(
+  public Expression addAggregate(
       AggregateFunction function, Expression argument, Expression filter) {
     Aggregate aggregate = createAggregate(function, argument, filter);
     if (!aggregates.contains(aggregate)) {
@@ -266,7 +288,7 @@ public final class AggregateBinder {
     DataType type =
         switch (function) {
           case COUNT, COUNT_DISTINCT, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
-          case SUM -> Types.getSumType(input.type());
+          case SUM, SUM_DISTINCT -> Types.getSumType(input.type());
           case VAR_POP, VAR_SAMP -> DataType.DOUBLE;
           case FIRST_VALUE, LAST_VALUE -> input.arguments().getLast().type();
           default -> input.type();

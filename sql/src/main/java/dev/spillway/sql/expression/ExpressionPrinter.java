@@ -57,6 +57,7 @@ public record ExpressionPrinter(TableDefinition table, ViewDefinition view) {
     String call =
         switch (function) {
           case COUNT_DISTINCT -> "COUNT(DISTINCT " + printAll(values) + ")";
+          case SUM_DISTINCT -> "SUM(DISTINCT " + printAll(values) + ")";
           case PERCENTILE, APPROX_PERCENTILE ->
               function + "(" + printAll(values) + ", ARRAY" + aggregate.fractions() + ")";
           case FIRST_VALUE, LAST_VALUE -> function + "(" + print(values.getLast()) + ")";

@@ -25,51 +25,63 @@ import org.jspecify.annotations.Nullable;
  * @param fields each field's defining expression, which references inline
  * @param columns the table's flattened columns, for the members of ROW fields
  * @param joined the scope of the next UNNEST or joined table, or null
+ * @param needsAlias whether only a qualified name finds the fields, as on a side of a USING join
  */
 public record Scope(
-    String alias, List<NamedExpression> fields, List<Column> columns, @Nullable Scope joined) {
+    String alias,
+    List<NamedExpression> fields,
+    List<Column> columns,
+    @Nullable Scope joined,
+    boolean needsAlias) {
 
   public static Scope of(
       String tableName, List<Column> columns, List<NamedExpression> computedColumns) {
     List<NamedExpression> fields = new ArrayList<>(listMembers(columns, List.of()));
     fields.addAll(computedColumns);
-    return new Scope(tableName, fields, columns, null);
+    return new Scope(tableName, fields, columns, null, false);
   }
 
   public Scope withFields(String newAlias, List<NamedExpression> newFields) {
-    return new Scope(newAlias, newFields, columns, null);
+    return new Scope(newAlias, newFields, columns, null, false);
   }
 
   public Scope join(String joinedAlias, List<NamedExpression> joinedFields) {
-    return new Scope(
-        alias,
-        fields,
-        columns,
-        joined == null
-            ? withFields(joinedAlias, joinedFields)
-            : joined.join(joinedAlias, joinedFields));
+    return join(withFields(joinedAlias, joinedFields));
   }
 
   /** Returns this scope followed by all sides of {@code other}. */
   public Scope join(Scope other) {
-    Scope extended = join(other.alias, other.fields);
-    return other.joined == null ? extended : extended.join(other.joined);
+    return new Scope(
+        alias, fields, columns, joined == null ? other : joined.join(other), needsAlias);
   }
 
-  /** Returns the same names with other values, in the order of {@link #listFields}. */
+  /**
+   * Returns a scope of {@code merged}, in which the present sides are found only by their alias.
+   */
+  public Scope mergeSides(List<NamedExpression> merged) {
+    return withFields("", merged).join(requireAliases());
+  }
+
+  private Scope requireAliases() {
+    return new Scope(alias, fields, columns, joined == null ? null : joined.requireAliases(), true);
+  }
+
+  /** Returns the same names with other values. */
   public Scope mapFields(Function<NamedExpression, Expression> mapper) {
     List<NamedExpression> mapped =
         fields.stream()
             .map(field -> new NamedExpression(field.name(), mapper.apply(field)))
             .toList();
-    return new Scope(alias, mapped, List.of(), joined == null ? null : joined.mapFields(mapper));
+    return new Scope(
+        alias, mapped, List.of(), joined == null ? null : joined.mapFields(mapper), needsAlias);
   }
 
   /** Returns the fields of both sides of a join. */
   public List<NamedExpression> listFields() {
+    List<NamedExpression> own = needsAlias ? List.of() : fields;
     return joined == null
-        ? fields
-        : Stream.concat(fields.stream(), joined.listFields().stream()).toList();
+        ? own
+        : Stream.concat(own.stream(), joined.listFields().stream()).toList();
   }
 
   public boolean hasField(String name) {
@@ -129,6 +141,10 @@ public record Scope(
     }
     if (field.expression() instanceof ColumnReference row && row.type().kind() == TypeKind.ROW) {
       return listMembers(columns, columns.get(row.index()).path());
+    }
+    if (field.expression().type().kind() == TypeKind.ROW) {
+      throw new SqlException(
+          source, "select the members of %s before the deduplication".formatted(field.name()));
     }
     throw new SqlException(
         source,

@@ -36,6 +36,10 @@ public final class Types {
       case "TIMESTAMP", "TIMESTAMP_WITH_LOCAL_TIME_ZONE", "TIMESTAMPTZ" -> DataType.TIMESTAMP;
       case "DATE" -> DataType.DATE;
       case "DECIMAL" -> resolveDecimal(source, declaration);
+      case "BINARY", "VARBINARY" ->
+          throw new SqlException(
+              source,
+              "binary types are not supported; declare the column as STRING, which holds its Base64 text");
       default ->
           throw new SqlException(
               source,

@@ -80,10 +80,18 @@ public final class SessionStatements {
   }
 
   private static String getRemedy(SqlNode statement) {
-    if (statement instanceof RichSqlInsert
-        || statement instanceof SqlExecute
-        || statement.isA(SqlKind.QUERY)) {
-      return "write CREATE VIEW name AS SELECT ..., which needs no sink table, and subscribe to the view";
+    // Only MATERIALIZED makes every kind of query publish its rows.
+    if (statement instanceof RichSqlInsert insert) {
+      return (insert.getSource().getKind() == SqlKind.VALUES
+              ? "send the rows as JSON with spillway produce %s, or with a Kafka or HTTP client"
+              : "remove the sink table, write CREATE MATERIALIZED VIEW %s AS SELECT ..., and subscribe to the view")
+          .formatted(insert.getTargetTableID());
+    }
+    if (statement instanceof SqlExecute) {
+      return "remove the sink tables, write each INSERT as CREATE MATERIALIZED VIEW name AS SELECT ..., and subscribe to the views";
+    }
+    if (statement.isA(SqlKind.QUERY)) {
+      return "write CREATE MATERIALIZED VIEW name AS SELECT ..., and follow it with spillway tail name";
     }
     if (statement instanceof SqlAlterView) {
       return "use CREATE OR REPLACE VIEW";

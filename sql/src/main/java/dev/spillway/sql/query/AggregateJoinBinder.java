@@ -14,11 +14,11 @@ import dev.spillway.sql.expression.Scope;
 import dev.spillway.sql.function.Expressions;
 import dev.spillway.sql.query.QueryBinder.Relation;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlJoin;
@@ -27,18 +27,23 @@ import org.apache.calcite.sql.SqlNode;
 
 /**
  * Binds a join of two aggregations of the same windows. The equalities of ON must select at most
- * one row of one side, the <em>partner</em>, for each row of the other, the <em>main</em> side.
+ * one row of one side, the <em>partner</em>, for each row of the other, the <em>main</em> side. A
+ * FULL JOIN needs that in both directions.
  */
 final class AggregateJoinBinder {
   /** An equality of ON. Each operand is a group expression of the side with its index. */
   private record Equality(SqlNode source, List<Expression> operands) {}
 
   private final SqlJoin join;
+  private final JoinCondition joinCondition;
   private final List<Relation> sides;
   private final Function<Scope, ExpressionBinder> binders;
 
   /** The fields of both sides. While ON is analyzed, a column refers to one by its index. */
   private final List<NamedExpression> fields = new ArrayList<>();
+
+  /** The indexes of the right side's {@link #fields}. */
+  private final BitSet rightIndexes = new BitSet();
 
   private final List<Equality> equalities = new ArrayList<>();
 
@@ -48,6 +53,7 @@ final class AggregateJoinBinder {
   AggregateJoinBinder(
       SqlJoin join, Relation left, Relation right, Function<Scope, ExpressionBinder> binders) {
     this.join = join;
+    joinCondition = new JoinCondition(join);
     this.binders = binders;
     sides = List.of(left, right);
   }
@@ -57,7 +63,7 @@ final class AggregateJoinBinder {
     analyzeCondition();
     List<Integer> partnerSides =
         switch (join.getJoinType()) {
-          case LEFT -> List.of(1);
+          case LEFT, FULL -> List.of(1);
           case RIGHT -> List.of(0);
           default -> List.of(1, 0);
         };
@@ -68,12 +74,13 @@ final class AggregateJoinBinder {
       }
     }
     throw new SqlException(
-        getCondition(),
+        joinCondition.getSource(),
         "a row could match several rows of the other side; ON needs an equality for each GROUP BY key of %s"
             .formatted(
                 switch (join.getJoinType()) {
                   case LEFT -> "the right side";
                   case RIGHT -> "the left side";
+                  case FULL -> "both sides";
                   default -> "one side";
                 }));
   }
@@ -85,13 +92,10 @@ final class AggregateJoinBinder {
           "a JOIN of streams is not supported; aggregate each side in the same windows, and join them on window_start, window_end and their keys. For a keyed table, write "
               + LookupJoinBinder.SYNTAX);
     }
-    if (join.getJoinType() == JoinType.FULL) {
-      throw new SqlException(
-          join,
-          "FULL JOIN is not supported; use a LEFT JOIN in each direction, or one aggregation with FILTER");
-    }
-    if (!List.of(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT).contains(join.getJoinType())
-        || join.getConditionType() != JoinConditionType.ON) {
+    sides.forEach(side -> side.view().checkNotUpdating(join, "a JOIN"));
+    if (!List.of(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT, JoinType.FULL)
+            .contains(join.getJoinType())
+        || !JoinCondition.isPresent(join)) {
       throw new SqlException(
           join,
           "expected [LEFT] JOIN ... ON a.window_start = b.window_start AND a.window_end = b.window_end, and an equality for each key");
@@ -116,19 +120,25 @@ final class AggregateJoinBinder {
     ExpressionBinder binder =
         binders.apply(
             createScope(
-                (_, field) -> {
+                (side, field) -> {
+                  rightIndexes.set(fields.size(), side == 1);
                   fields.add(field);
                   return new ColumnReference(field.expression().type(), fields.size() - 1);
                 }));
-    var _ = binder.bindCondition("ON", getCondition());
+
     List<Expression> bounds = new ArrayList<>();
-    for (SqlNode term : LookupJoinBinder.listConjuncts(getCondition())) {
+    for (SqlNode term : joinCondition.listTerms()) {
+      var _ = binder.bindCondition("ON", term);
       Optional<Equality> equality = findEquality(term, binder);
       Optional<Expression> bound = equality.flatMap(AggregateJoinBinder::findEqualBound);
       bound.ifPresentOrElse(bounds::add, () -> conditions.add(term));
       equality.ifPresent(equalities::add);
     }
-    WindowBinder.checkBounds(getCondition(), "ON", sides.getFirst().view().getWindow(), bounds);
+    WindowBinder.checkBounds(
+        joinCondition.getSource(),
+        join.getConditionType().name(),
+        sides.getFirst().view().getWindow(),
+        bounds);
   }
 
   private Optional<Equality> findEquality(SqlNode term, ExpressionBinder binder) {
@@ -154,10 +164,11 @@ final class AggregateJoinBinder {
   }
 
   private boolean readsSide(Expression expression, int side) {
-    int leftCount = sides.getFirst().scope().listFields().size();
+
     return expression.containsMatch(
         leaf ->
-            leaf instanceof ColumnReference column && (column.index() < leftCount) == (side == 0));
+            leaf instanceof ColumnReference column
+                && rightIndexes.get(column.index()) == (side == 1));
   }
 
   private Expression inlineFields(Expression expression) {
@@ -212,6 +223,9 @@ final class AggregateJoinBinder {
         terms.add(Expressions.isPresent(joinKey));
       }
     }
+    if (join.getJoinType() == JoinType.FULL) {
+      return bindFullJoin(inputs, groups, keyEqualities);
+    }
     groups.addMainKeys(sides.get(mainSide).view().listRowKeys());
 
     Scope matched = createScope(groups::getValue);
@@ -222,15 +236,60 @@ final class AggregateJoinBinder {
     view.addFilter(groups.hasRow(mainSide));
     if (join.getJoinType() == JoinType.INNER) {
       view.addFilter(isMatch);
-      return new Relation(view, matched);
+      return new Relation(view, createResultScope(groups::getValue, (left, _) -> left));
     }
     return new Relation(
         view,
-        createScope(
+        createResultScope(
             (side, field) ->
                 side == mainSide
                     ? groups.getValue(side, field)
-                    : Expressions.selectIf(isMatch, groups.getValue(side, field))));
+                    : Expressions.selectIf(isMatch, groups.getValue(side, field)),
+            (left, right) -> mainSide == 0 ? left : right));
+  }
+
+  /**
+   * A group is one row of the result, so two rows may share it only if they match. Those with a
+   * NULL key match nothing, and get their side as a further key.
+   */
+  private Relation bindFullJoin(
+      InnerViews inputs, JoinedGroups groups, List<Equality> keyEqualities) {
+    if (!conditions.isEmpty()
+        || !keyEqualities.stream()
+            .map(equality -> equality.operands.getFirst())
+            .toList()
+            .containsAll(sides.getFirst().view().listRowKeys())) {
+      throw new SqlException(
+          joinCondition.getSource(),
+          "a FULL JOIN needs the same GROUP BY keys with the same types on both sides, an equality for each, and no other condition; filter the sides with HAVING");
+    }
+    List<Equality> strictEqualities =
+        keyEqualities.stream()
+            .filter(equality -> equality.source.getKind() == SqlKind.EQUALS)
+            .toList();
+    if (!strictEqualities.isEmpty()) {
+      var _ =
+          groups.addJoinKey(markNullKeys(strictEqualities, 0), markNullKeys(strictEqualities, 1));
+    }
+    groups.setRowKeysToJoinKeys();
+    // Without its check for a row, the right value of a column of USING is a join key or a bound.
+    return new Relation(
+        ViewBuilder.forJoin(inputs, groups),
+        createResultScope(
+            (side, field) ->
+                Expressions.selectIf(groups.hasRow(side), groups.getValue(side, field)),
+            (_, right) -> right.arguments().get(1)));
+  }
+
+  /** Returns {@code side} for a row of it with a NULL operand, and otherwise NULL. */
+  private static Expression markNullKeys(List<Equality> keyEqualities, int side) {
+    List<Expression> nullChecks =
+        keyEqualities.stream()
+            .map(
+                equality ->
+                    Expressions.callBoolean(ScalarFunction.IS_NULL, equality.operands.get(side)))
+            .toList();
+    return Expressions.selectIf(Expressions.disjoin(nullChecks), Expressions.createBigint(side));
   }
 
   private interface FieldMapper {
@@ -238,11 +297,14 @@ final class AggregateJoinBinder {
   }
 
   private Scope createScope(FieldMapper mapper) {
-    Scope left = sides.getFirst().scope().mapFields(field -> mapper.mapField(0, field));
-    return left.join(sides.getLast().scope().mapFields(field -> mapper.mapField(1, field)));
+    return joinCondition.joinSides(mapSide(0, mapper), mapSide(1, mapper));
   }
 
-  private SqlNode getCondition() {
-    return Objects.requireNonNull(join.getCondition());
+  private Scope createResultScope(FieldMapper mapper, BinaryOperator<Expression> mergeValues) {
+    return joinCondition.createResultScope(mapSide(0, mapper), mapSide(1, mapper), mergeValues);
+  }
+
+  private Scope mapSide(int side, FieldMapper mapper) {
+    return sides.get(side).scope().mapFields(field -> mapper.mapField(side, field));
   }
 }

@@ -1,6 +1,7 @@
 package dev.spillway.sql.query;
 
 import dev.spillway.engine.plan.Aggregate;
+import dev.spillway.engine.plan.AggregateFunction;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.TableDefinition;
@@ -76,6 +77,12 @@ final class Aggregation implements Grouping {
   @Override
   public List<Aggregate> getAggregates() {
     return aggregateBinder.getAggregates();
+  }
+
+  /** Returns the arrival time of a group's latest record. */
+  Expression addLastArrivalTime() {
+    return aggregateBinder.addAggregate(
+        AggregateFunction.MAX, Expression.Variable.ARRIVAL_TIME, Expression.Literal.TRUE);
   }
 
   /** The {@link ExpressionBinder.ClauseRule} of the clauses that are evaluated on groups. */

@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /**
@@ -71,6 +69,14 @@ final class JoinedGroups implements Grouping {
     rowKeys = mainKeys.stream().map(valuesBySide.get(mainSide)::get).toList();
   }
 
+  /** Takes the place of {@link #addMainKeys} in a FULL JOIN, which has no main side. */
+  void setRowKeysToJoinKeys() {
+    rowKeys =
+        IntStream.range(0, keys.size())
+            .<Expression>mapToObj(index -> new GroupKeyReference(keys.get(index).type(), index))
+            .toList();
+  }
+
   /** Returns the group expressions that identify a row of the join. */
   List<Expression> listRowKeys() {
     return rowKeys;
@@ -103,22 +109,7 @@ final class JoinedGroups implements Grouping {
     return aggregates;
   }
 
-  /** Returns {@code view} without the aggregates of the fields that it does not read. */
-  ViewDefinition removeUnusedAggregates(ViewDefinition view) {
-    SortedSet<Integer> usedIndexes = new TreeSet<>();
-    view.listGroupExpressions().forEach(root -> collectAggregates(root, usedIndexes));
-    return view.withAggregates(
-        usedIndexes.stream().map(aggregates::get).toList(),
-        root ->
-            Expressions.replaceLeaves(
-                root,
-                leaf ->
-                    leaf instanceof AggregateReference(var type, int index)
-                        ? new AggregateReference(type, usedIndexes.headSet(index).size())
-                        : leaf));
-  }
-
-  /** Returns the fan-out of a result of {@link #removeUnusedAggregates}, if it has one. */
+  /** Returns the fan-out of a view without {@link UnusedAggregates}, if it has one. */
   Optional<FanOut> findFanOut(ViewDefinition view) {
     List<Integer> partnerIndexes =
         IntStream.range(0, view.aggregates().size())
@@ -128,13 +119,6 @@ final class JoinedGroups implements Grouping {
     return keys.size() == mainOperands.size()
         ? Optional.empty()
         : Optional.of(new FanOut(mainOperands.size(), partnerIndexes, impliedKeys));
-  }
-
-  private static void collectAggregates(Expression expression, Set<Integer> indexes) {
-    if (expression instanceof AggregateReference reference) {
-      indexes.add(reference.index());
-    }
-    expression.arguments().forEach(argument -> collectAggregates(argument, indexes));
   }
 
   private static boolean isFunctionOf(Expression expression, List<Expression> inputKeys) {

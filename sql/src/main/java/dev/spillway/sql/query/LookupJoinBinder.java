@@ -13,14 +13,10 @@ import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.expression.Scope;
 import dev.spillway.sql.function.Expressions;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.calcite.sql.JoinConditionType;
 import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -35,6 +31,7 @@ final class LookupJoinBinder {
   static final String SYNTAX = "JOIN table FOR SYSTEM_TIME AS OF time AS alias ON ...";
 
   private final SqlJoin join;
+  private final JoinCondition joinCondition;
   private final SqlSnapshot snapshot;
   private final TableDefinition table;
   private final Scope input;
@@ -44,6 +41,7 @@ final class LookupJoinBinder {
   LookupJoinBinder(
       SqlJoin join, Catalog catalog, Scope input, Function<Scope, ExpressionBinder> binders) {
     this.join = join;
+    joinCondition = new JoinCondition(join);
     this.input = input;
     this.binders = binders;
     snapshot = findSnapshot(join.getRight()).orElseThrow();
@@ -83,7 +81,7 @@ final class LookupJoinBinder {
   /** Adds the filter of an inner join to {@code view}, and returns the scope of both sides. */
   Scope bind(ViewBuilder view) {
     checkForm(view);
-    List<SqlNode> conditions = listConjuncts(Objects.requireNonNull(join.getCondition()));
+    List<SqlNode> conditions = joinCondition.listTerms();
     List<Expression> keys =
         table.listKeyColumns().stream().map(column -> bindKey(column, conditions)).toList();
     Expression row = new Lookup(table.id(), table.name(), table.epochUnit(), keys).toCall(rowType);
@@ -92,14 +90,18 @@ final class LookupJoinBinder {
     conditions.forEach(condition -> terms.add(binder.bindCondition("ON", condition)));
     if (join.getJoinType() == JoinType.INNER) {
       view.addFilter(Expressions.conjoin(terms));
-      return createScope(row);
     }
-    return createScope(row, conditions.isEmpty() ? null : Expressions.conjoin(terms));
+    boolean mayRejectRow = join.getJoinType() == JoinType.LEFT && !conditions.isEmpty();
+    return joinCondition.createResultScope(
+        input,
+        createTableScope(row, mayRejectRow ? Expressions.conjoin(terms) : null),
+        (left, _) -> left);
   }
 
   private void checkForm(ViewBuilder view) {
+    view.checkNotUpdating(join, "a JOIN");
     if ((join.getJoinType() != JoinType.INNER && join.getJoinType() != JoinType.LEFT)
-        || join.getConditionType() != JoinConditionType.ON) {
+        || !JoinCondition.isPresent(join)) {
       throw new SqlException(join, "expected [LEFT] " + SYNTAX);
     }
     if (view.hasAggregation() && view.hasEventTimeWindow()) {
@@ -118,20 +120,6 @@ final class LookupJoinBinder {
           snapshot.getPeriod(),
           "a join after the aggregate is AS OF window_time; add that to the GROUP BY and the SELECT of its input");
     }
-  }
-
-  static List<SqlNode> listConjuncts(SqlNode condition) {
-    List<SqlNode> conjuncts = new ArrayList<>();
-    Deque<SqlNode> pending = new ArrayDeque<>(List.of(condition));
-    while (!pending.isEmpty()) {
-      SqlNode node = pending.pop();
-      if (node.getKind() == SqlKind.AND) {
-        ((SqlCall) node).getOperandList().reversed().forEach(pending::push);
-      } else {
-        conjuncts.add(node);
-      }
-    }
-    return conjuncts;
   }
 
   /** Returns the value of a key column. Removes its equality if the lookup alone ensures that. */
@@ -161,7 +149,7 @@ final class LookupJoinBinder {
       }
     }
     throw new SqlException(
-        Objects.requireNonNull(join.getCondition()),
+        joinCondition.getSource(),
         "the join needs an equality for each column of the PRIMARY KEY of %s, and has none for %s"
             .formatted(table.name(), column.getName()));
   }
@@ -192,14 +180,14 @@ final class LookupJoinBinder {
   }
 
   private Scope createScope(Expression row) {
-    return createScope(row, null);
+    return joinCondition.joinSides(input, createTableScope(row, null));
   }
 
   /**
-   * Returns {@link #input} together with the columns of {@code row}. With a {@code condition}, they
-   * are NULL unless that is true.
+   * Returns the columns of {@code row}. With a {@code condition}, they are NULL unless that is
+   * true.
    */
-  private Scope createScope(Expression row, @Nullable Expression condition) {
+  private Scope createTableScope(Expression row, @Nullable Expression condition) {
     List<NamedExpression> fields = new ArrayList<>();
     for (DataType.Field field : rowType.fields()) {
       Expression value = getColumn(row, List.of(field.name()));
@@ -222,10 +210,10 @@ final class LookupJoinBinder {
                   condition == null ? Expressions.isPresent(row) : condition, value)));
     }
     if (join.getRight().getKind() != SqlKind.AS) {
-      return input.join(table.name(), fields);
+      return input.withFields(table.name(), fields);
     }
     List<SqlNode> names = ((SqlCall) join.getRight()).getOperandList();
-    return input.join(
+    return input.withFields(
         names.get(1).toString(), QueryBinder.renameFields(fields, names.subList(2, names.size())));
   }
 

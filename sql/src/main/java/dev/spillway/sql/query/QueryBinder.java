@@ -15,6 +15,7 @@ import dev.spillway.sql.diagnostic.SizeLimit;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Expressions;
 import dev.spillway.sql.parser.ScriptParser;
 import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
@@ -75,7 +76,11 @@ public final class QueryBinder {
     }
 
     public ViewDefinition toView(String name, String sql) {
-      List<NamedExpression> outputs = relation.scope().listFields();
+      Scope scope = relation.scope();
+      List<NamedExpression> outputs =
+          relation.view().hasAggregation()
+              ? scope.listFields()
+              : RowStreams.formatFields(source, scope);
       if (outputs.stream().anyMatch(output -> output.name().equals("_error"))) {
         throw new SqlException(source, "the column name _error is reserved for failure reports");
       }
@@ -104,6 +109,9 @@ public final class QueryBinder {
   /** The errors of the clauses without which binding has continued. */
   private ScriptErrors errors = new ScriptErrors();
 
+  /** Whether the statement whose text is being bound is that of a MATERIALIZED VIEW. */
+  private boolean isTextMaterialized;
+
   private int queryDepth;
 
   public QueryBinder(Catalog catalog, UserFunctions userFunctions) {
@@ -120,7 +128,7 @@ public final class QueryBinder {
       columnNames = create.getFieldList();
     }
     viewPath.add(name);
-    Relation relation = rename(bindText(query), "", columnNames);
+    Relation relation = rename(bindText(query, statement.isMaterialized()), "", columnNames);
     Set<String> names = new HashSet<>();
     for (NamedExpression output : relation.scope().listFields()) {
       if (!names.add(output.name())) {
@@ -132,7 +140,9 @@ public final class QueryBinder {
   }
 
   /** Binds the query of one statement, or throws all errors that it has found in it. */
-  private Relation bindText(SqlNode query) {
+  private Relation bindText(SqlNode query, boolean isMaterialized) {
+    boolean isOuterMaterialized = isTextMaterialized;
+    isTextMaterialized = isMaterialized;
     ScriptErrors outerErrors = errors;
     errors = new ScriptErrors();
     try {
@@ -141,6 +151,7 @@ public final class QueryBinder {
       return relation.orElseThrow();
     } finally {
       errors = outerErrors;
+      isTextMaterialized = isOuterMaterialized;
     }
   }
 
@@ -232,6 +243,7 @@ public final class QueryBinder {
 
   /** Returns the rows of an aggregation as events, for windows of their {@code timeColumn}. */
   private Relation readAsEvents(Relation input, SqlNode timeColumn) {
+    input.view().checkNotUpdating(timeColumn, "a window");
     if (!createBinder(input).bindValue(timeColumn).equals(WindowBinder.getWindowTime())) {
       throw new SqlException(
           timeColumn,
@@ -243,6 +255,7 @@ public final class QueryBinder {
 
   /** Returns the rows of an aggregation as the input of the further one in {@code select}. */
   private Relation readForAggregation(Relation input, SqlSelect select) {
+    input.view().checkNotUpdating(select, "a second aggregation");
     for (SqlNode item : select.getGroup() == null ? List.<SqlNode>of() : select.getGroup()) {
       if (WindowBinder.isGroupWindow(item) && ((SqlCall) item).operandCount() > 0) {
         return readAsEvents(input, ((SqlCall) item).operand(0));
@@ -291,10 +304,12 @@ public final class QueryBinder {
           identifier, "a view cannot read itself: " + String.join(" reads ", viewPath));
     }
     try {
-      SqlCreateView statement = ScriptParser.parseView(sql);
-      Relation relation = bindText(statement.getQuery());
+      ScriptParser.Statement parsed = ScriptParser.parse(sql).getFirst();
+      SqlCreateView statement = (SqlCreateView) parsed.node();
+      Relation relation = bindText(statement.getQuery(), parsed.isMaterialized());
       if (relation.view().hasAggregation()) {
         relation.view().setUpstreamName(name);
+        relation.view().retainFields(relation.scope().listFields());
       }
       return rename(relation, name, statement.getFieldList());
     } catch (SqlException e) {
@@ -392,10 +407,13 @@ public final class QueryBinder {
           view, aliases.createHavingBinder(binder, aggregation), "HAVING", select.getHaving());
       binder = binder.withRule(aggregation::bindGroupNode);
     }
-    ExpressionBinder selectBinder = binder.withRule(createRankingRule(view, binder));
+    OverClauses overClauses = new OverClauses(view, binder);
+    ExpressionBinder selectBinder = binder.withRule(overClauses::bindNode);
     Relation output =
         input.withFields("", bindSelectList(select, input.scope(), aggregation, selectBinder));
-    if (select.getQualify() != null) {
+    List<Expression> qualifyTerms = new ArrayList<>();
+    SqlNode qualify = select.getQualify();
+    if (qualify != null) {
       // Names in QUALIFY are those of the SELECT list, except inside OVER and aggregates.
       ExpressionBinder qualifyBinder =
           createBinder(output)
@@ -404,8 +422,23 @@ public final class QueryBinder {
                       node.getKind() == SqlKind.OVER || selectBinder.isAggregate(node)
                           ? selectBinder.bindValue(node)
                           : null);
-      addFilter(view, qualifyBinder, "QUALIFY", select.getQualify());
+      errors.tryRun(
+          () ->
+              qualifyTerms.addAll(
+                  Expressions.getConjuncts(qualifyBinder.bindCondition("QUALIFY", qualify))));
     }
+    RowDeduplication deduplication = overClauses.getDeduplication();
+    if (deduplication != null) {
+      view.addDeduplication(deduplication, isTextMaterialized);
+      qualifyTerms.replaceAll(deduplication::toGroupExpression);
+      output =
+          new Relation(
+              view,
+              output
+                  .scope()
+                  .mapFields(field -> deduplication.toGroupExpression(field.expression())));
+    }
+    qualifyTerms.forEach(view::addFilter);
     return output;
   }
 
@@ -481,20 +514,10 @@ public final class QueryBinder {
       }
     }
     return view.addAggregation(
-        group == null || group.isEmpty() ? select : group.get(0), binder, expressions);
-  }
-
-  private static ExpressionBinder.ClauseRule createRankingRule(
-      ViewBuilder view, ExpressionBinder binder) {
-    return node -> {
-      if (node.getKind() != SqlKind.OVER) {
-        return null;
-      }
-      // Another function than a rank gets this error, not one about the input of a rank.
-      var _ = Ranking.bindFunction((SqlCall) node);
-      view.addRanking((SqlCall) node, binder);
-      return Variable.ROW_NUMBER;
-    };
+        group == null || group.isEmpty() ? select : group.get(0),
+        binder,
+        expressions,
+        isTextMaterialized);
   }
 
   private static List<NamedExpression> expandStar(

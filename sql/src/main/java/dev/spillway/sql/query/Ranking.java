@@ -17,6 +17,7 @@ import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlKind;
@@ -37,12 +38,7 @@ record Ranking(
   static Ranking bind(
       SqlCall over, ExpressionBinder groupBinder, Window viewWindow, List<Expression> groupKeys) {
     RankFunction function = bindFunction(over);
-    if (!(over.operand(1) instanceof SqlWindow window)
-        || window.getRefName() != null
-        || window.getLowerBound() != null
-        || window.getOrderList().isEmpty()) {
-      throw new SqlException(over, "expected OVER (PARTITION BY ... ORDER BY ...) without a frame");
-    }
+    SqlWindow window = getWindow(over);
     List<SortKey> sortKeys = new ArrayList<>();
     for (SqlNode item : window.getOrderList()) {
       sortKeys.add(bindSortKey(item, groupBinder));
@@ -61,6 +57,16 @@ record Ranking(
         bindPartitionKeys(window, groupBinder, viewWindow),
         sortKeys,
         orderKeyCount);
+  }
+
+  static SqlWindow getWindow(SqlCall over) {
+    if (!(over.operand(1) instanceof SqlWindow window)
+        || window.getRefName() != null
+        || window.getLowerBound() != null
+        || window.getOrderList().isEmpty()) {
+      throw new SqlException(over, "expected OVER (PARTITION BY ... ORDER BY ...) without a frame");
+    }
+    return window;
   }
 
   static RankFunction bindFunction(SqlCall over) {
@@ -90,13 +96,11 @@ record Ranking(
 
   /** Takes the limit from the conditions that apply after ranking, and keeps the others. */
   TopK toTopK(Expression condition) {
-    long limit = Long.MAX_VALUE;
+    long limit = findLimit(condition);
     List<Expression> residual = new ArrayList<>();
     for (Expression term : Expressions.getConjuncts(condition)) {
       Bound bound = findUpperBound(term);
-      if (bound != null) {
-        limit = Math.min(limit, bound.limit());
-      }
+
       if (bound == null || !bound.isEquivalent()) {
         residual.add(term);
       }
@@ -115,6 +119,16 @@ record Ranking(
         Expressions.conjoin(residual),
         function,
         orderKeyCount);
+  }
+
+  /** Returns the highest rank that can satisfy {@code condition}, or the highest long. */
+  static long findLimit(Expression condition) {
+    return Expressions.getConjuncts(condition).stream()
+        .map(Ranking::findUpperBound)
+        .filter(Objects::nonNull)
+        .mapToLong(Bound::limit)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** {@code isEquivalent} if the condition says no more than {@code row number <= limit}. */
@@ -165,7 +179,7 @@ record Ranking(
   }
 
   /** NULL sorts lowest unless NULLS FIRST or NULLS LAST says otherwise. */
-  private static SortKey bindSortKey(SqlNode item, ExpressionBinder groupBinder) {
+  static SortKey bindSortKey(SqlNode item, ExpressionBinder groupBinder) {
     SqlKind nullOrder = item.getKind();
     boolean hasNullOrder = nullOrder == SqlKind.NULLS_FIRST || nullOrder == SqlKind.NULLS_LAST;
     SqlNode directed = hasNullOrder ? ((SqlCall) item).operand(0) : item;

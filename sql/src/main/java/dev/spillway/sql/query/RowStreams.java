@@ -1,14 +1,18 @@
 package dev.spillway.sql.query;
 
+import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.GroupKeyReference;
 import dev.spillway.engine.plan.Expression.Variable;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ScalarFunction;
+import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.plan.ViewShape.RowStream;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.sql.diagnostic.SqlException;
-import dev.spillway.sql.function.Types;
+import dev.spillway.sql.expression.Scope;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,19 +39,37 @@ final class RowStreams {
         StageGraph.PANE_MILLIS % sizeMillis == 0 ? sizeMillis : StageGraph.PANE_MILLIS);
   }
 
+  /** Returns the fields of {@code scope}, with each nested value as a result has it. */
+  static List<NamedExpression> formatFields(SqlNode source, Scope scope) {
+    return scope.listFields().stream()
+        .map(field -> new NamedExpression(field.name(), formatValue(source, scope, field)))
+        .toList();
+  }
+
+  private static Expression formatValue(SqlNode source, Scope scope, NamedExpression field) {
+    Expression value = field.expression();
+    if (value.type().kind().isJsonText()) {
+      return Expressions.call(value.type(), ScalarFunction.FORMAT_NESTED, value);
+    }
+    if (value.type().kind() != TypeKind.ROW) {
+      return value;
+    }
+    List<DataType.Field> types = new ArrayList<>();
+    List<Expression> values = new ArrayList<>();
+    for (NamedExpression member : scope.getMembers(source, field)) {
+      values.add(formatValue(source, scope, member));
+      types.add(new DataType.Field(member.name(), values.getLast().type()));
+    }
+    return Expressions.selectIf(
+        Expressions.isPresent(value),
+        new Expression.Call(DataType.elementRow(types), ScalarFunction.CREATE_ROW, values));
+  }
+
   /** Returns the group keys of a view whose columns are the record expressions {@code fields}. */
-  static List<Expression> listKeys(SqlNode source, List<NamedExpression> fields) {
+  static List<Expression> listKeys(List<NamedExpression> fields) {
     List<Expression> keys =
         new ArrayList<>(List.of(Variable.RECORD_PARTITION, Variable.RECORD_OFFSET));
-    for (NamedExpression field : fields) {
-      if (!Types.isScalar(field.expression().type())) {
-        throw new SqlException(
-            source,
-            "column %s is %s, but a result column must be a scalar; select its members or values"
-                .formatted(field.name(), field.expression().type()));
-      }
-      keys.add(field.expression());
-    }
+    fields.forEach(field -> keys.add(field.expression()));
     return keys;
   }
 

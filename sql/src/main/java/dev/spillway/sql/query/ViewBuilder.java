@@ -2,7 +2,6 @@ package dev.spillway.sql.query;
 
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.Unnest;
@@ -16,7 +15,6 @@ import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -43,6 +41,10 @@ final class ViewBuilder {
   private final List<Expression> recordFilters = new ArrayList<>();
   private final List<Expression> groupFilters = new ArrayList<>();
   private final List<Expression> rankFilters = new ArrayList<>();
+
+  /** Selects the groups that an updating view publishes in a step. */
+  private Expression updateFilter = Expression.Literal.TRUE;
+
   private @Nullable Unnest unnest;
   private @Nullable Window window;
   private @Nullable SqlNode windowSource;
@@ -118,6 +120,13 @@ final class ViewBuilder {
     }
   }
 
+  /** Notes that a view with the aggregation so far publishes {@code fields}. */
+  void retainFields(List<NamedExpression> fields) {
+    if (aggregation instanceof RowDeduplication deduplication) {
+      deduplication.retainValues(fields);
+    }
+  }
+
   void addFilter(Expression condition) {
     if (ranking != null) {
       rankFilters.add(condition);
@@ -149,24 +158,64 @@ final class ViewBuilder {
   }
 
   Aggregation addAggregation(
-      SqlNode source, ExpressionBinder recordBinder, List<Expression> groupExpressions) {
-
-    if (window == null) {
-      throw new SqlException(
-          source, "an aggregation needs a window: select FROM " + WindowBinder.SYNTAX);
-    }
-    WindowBinder.checkBounds(source, "GROUP BY", window, groupExpressions);
+      SqlNode source,
+      ExpressionBinder recordBinder,
+      List<Expression> groupExpressions,
+      boolean isMaterialized) {
+    checkWindow(source, "GROUP BY", groupExpressions, isMaterialized);
     Aggregation added =
-        new Aggregation(recordBinder, table, window, groupExpressions, unnest != null);
+        new Aggregation(recordBinder, table, getWindow(), groupExpressions, unnest != null);
     aggregation = added;
+    if (getWindow().isUnbounded()) {
+      updateFilter = UpdatingViews.isInLastStep(added.addLastArrivalTime());
+    }
     return added;
   }
 
-  void addRanking(SqlCall over, ExpressionBinder groupBinder) {
-    if (aggregation == null) {
+  /** Binds an OVER on the records. It takes effect with {@link #addDeduplication}. */
+  RowDeduplication bindDeduplication(SqlCall over, ExpressionBinder recordBinder) {
+    if (inputs != null) {
       throw new SqlException(over, "OVER ranks groups, so its input needs a GROUP BY");
     }
-    Ranking added = Ranking.bind(over, groupBinder, getWindow(), aggregation.getKeys());
+    return new RowDeduplication(over, recordBinder, table, unnest != null);
+  }
+
+  void addDeduplication(RowDeduplication added, boolean isMaterialized) {
+    checkWindow(added.getSource(), "PARTITION BY", added.getPartitionValues(), isMaterialized);
+    aggregation = added;
+    if (getWindow().isUnbounded()) {
+      updateFilter = UpdatingViews.isInLastStep(added.addChangeTime());
+    }
+  }
+
+  /** Without a window so far, the view becomes an updating one, if it {@code isMaterialized}. */
+  private void checkWindow(
+      SqlNode source, String clause, List<Expression> expressions, boolean isMaterialized) {
+    if (window != null) {
+      WindowBinder.checkBounds(source, clause, window, expressions);
+    } else if (isMaterialized) {
+      addWindow(source, UpdatingViews.WINDOW);
+    } else {
+      throw new SqlException(
+          source,
+          "%s needs a window: select FROM %s, or write CREATE MATERIALIZED VIEW to keep every key and publish its updates"
+              .formatted(
+                  clause.equals("GROUP BY") ? "an aggregation" : "a deduplication",
+                  WindowBinder.SYNTAX));
+    }
+  }
+
+  /** Throws if the query so far is an updating view, which {@code operation} would follow. */
+  void checkNotUpdating(SqlNode source, String operation) {
+    if (window != null && window.isUnbounded()) {
+      throw UpdatingViews.createUnsupportedError(source, operation);
+    }
+  }
+
+  void addRanking(SqlCall over, ExpressionBinder groupBinder) {
+    checkNotUpdating(over, "a top-k");
+    Ranking added =
+        Ranking.bind(over, groupBinder, getWindow(), Objects.requireNonNull(aggregation).getKeys());
     if (ranking != null && !(rankFilters.isEmpty() && ranking.hasSameOrder(added))) {
       throw new SqlException(over, "a view supports one ROW_NUMBER, RANK or DENSE_RANK");
     }
@@ -180,7 +229,7 @@ final class ViewBuilder {
       throw new SqlException(source, "a window over an aggregation needs a GROUP BY");
     }
     List<Expression> keys =
-        aggregation == null ? RowStreams.listKeys(source, outputs) : aggregation.getKeys();
+        aggregation == null ? RowStreams.listKeys(outputs) : aggregation.getKeys();
     List<Aggregate> boundAggregates = aggregation == null ? List.of() : aggregation.getAggregates();
     List<Expression> roots = new ArrayList<>(recordFilters);
     roots.addAll(keys);
@@ -208,17 +257,23 @@ final class ViewBuilder {
             aggregation == null ? RowStreams.selectWindow(source, window) : getWindow(),
             Optional.ofNullable(unnest).map(added -> finishUnnest(added, recordConditions)),
             toRecordExpression(
-                Expressions.conjoin(
-                    conditions.subList(recordConditions.size(), conditions.size()))),
+                JoinGuards.conjoin(conditions.subList(recordConditions.size(), conditions.size()))),
             keys.stream().map(this::toRecordExpression).toList(),
             aggregates,
-            conjoinGroupFilters(),
+            Expressions.conjoin(List.of(updateFilter, JoinGuards.conjoin(groupFilters))),
             Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
             aggregation == null ? RowStreams.listOutputs(outputs) : outputs,
             aggregation == null
                 ? new ViewShape.RowStream()
                 : new ViewShape.Aggregation(upstreamName));
+    if (aggregation instanceof RowDeduplication deduplication) {
+      view = deduplication.finishView(view);
+    }
     SizeLimit.checkDefinition(source, Expressions.listRoots(view));
+    boolean hasFinalRows = aggregation instanceof RowDeduplication kept && kept.keepsFirstArrival();
+    if (view.window().isUnbounded() && !hasFinalRows) {
+      UpdatingViews.checkView(source, view, groupFilters);
+    }
     refuseUdfAfterAggregate(source, view);
     refuseArrivalTimeAfterAggregate(source, view);
     EvaluationLimit.check(source, view);
@@ -234,18 +289,10 @@ final class ViewBuilder {
       return view;
     }
     if (aggregation instanceof JoinedGroups joined) {
-      ViewDefinition narrowed = joined.removeUnusedAggregates(view);
+      ViewDefinition narrowed = UnusedAggregates.removeFrom(view, List.of());
       return inputs.attachTo(source, narrowed, joined.findFanOut(narrowed));
     }
     return inputs.attachTo(source, view, Optional.empty());
-  }
-
-  /** The terms without a join come first, so that only the groups that pass them are looked up. */
-  private Expression conjoinGroupFilters() {
-    return Expressions.conjoin(
-        Expressions.getConjuncts(Expressions.conjoin(groupFilters)).stream()
-            .sorted(Comparator.comparing(Lookup::occursIn))
-            .toList());
   }
 
   /** Leading {@code conditions} that read no element run before the collection is read. */
@@ -253,7 +300,7 @@ final class ViewBuilder {
     List<Expression> filters = new ArrayList<>(conditions);
     filters.addFirst(added.recordFilter());
     return new Unnest(
-        toRecordExpression(Expressions.conjoin(filters)),
+        toRecordExpression(JoinGuards.conjoin(filters)),
         toRecordExpression(added.collection()),
         added.isOuter());
   }

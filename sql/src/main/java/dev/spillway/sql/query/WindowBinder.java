@@ -12,13 +12,13 @@ import dev.spillway.sql.function.Expressions;
 import dev.spillway.sql.function.Literals;
 import dev.spillway.sql.function.TimeFunctions;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlKind;
@@ -213,6 +213,7 @@ public final class WindowBinder {
           case TUMBLE -> "tumbling windows of %d ms";
           case HOP -> "hopping windows of %d ms that slide by %d ms";
           case CUMULATE -> "cumulating windows of up to %d ms that grow by %d ms";
+          case UNBOUNDED -> "all input so far, with the changed groups every %d ms";
         };
     return lengths.formatted(window.sizeMillis(), window.stepMillis())
         + (window.offsetMillis() == 0 ? "" : " at an offset of " + window.offsetMillis() + " ms");
@@ -255,7 +256,7 @@ public final class WindowBinder {
   }
 
   private static Window.Kind getKind(SqlCall call, String name) {
-    return Arrays.stream(Window.Kind.values())
+    return Stream.of(Window.Kind.TUMBLE, Window.Kind.HOP, Window.Kind.CUMULATE)
         .filter(kind -> kind.name().equals(name))
         .findAny()
         .orElseThrow(
@@ -266,7 +267,7 @@ public final class WindowBinder {
     return switch (kind) {
       case TUMBLE -> "size";
       case HOP -> "slide";
-      case CUMULATE -> "step";
+      case CUMULATE, UNBOUNDED -> "step";
     };
   }
 }

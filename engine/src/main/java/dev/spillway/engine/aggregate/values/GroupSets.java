@@ -104,6 +104,13 @@ public abstract class GroupSets {
     return count.get();
   }
 
+  /** Returns the union of the arguments of {@link #loadSets}, as consecutive key ranges. */
+  protected final Iterable<ValueSet> readUnion(ValueSet set, ValueSet pendingSet) {
+    return pendingSet.getSize() == 0
+        ? List.of(set)
+        : () -> new SetMerger(List.of(set.readPages(), pendingSet.readPages()), runCodec);
+  }
+
   /** Adds one row's value of a fixed width. */
   protected final void addValue(int group, long key) {
     addRow(group, key, ValueCodec.NO_TEXT);

@@ -4,6 +4,7 @@ import dev.spillway.engine.spill.Iterators;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A node of a B+ tree with the distinct values of one group. A small set is a single {@link
@@ -40,6 +41,18 @@ public abstract sealed class ValueSet permits ValuePage, ValueBranch, SpilledLea
 
   /** Requires an entry. */
   public abstract long getLastKey();
+
+  /**
+   * Passes on the text and the key of each entry. The text is empty if values have a fixed width.
+   */
+  public final void forEachEntry(ObjLongConsumer<byte[]> consumer) {
+    for (Iterator<ValuePage> pages = readPages(); pages.hasNext(); ) {
+      ValuePage page = pages.next();
+      for (int index = 0; index < page.size; index++) {
+        consumer.accept(page.hasTexts ? page.texts[index] : ValueCodec.NO_TEXT, page.keys[index]);
+      }
+    }
+  }
 
   abstract long getMemoryBytes();
 

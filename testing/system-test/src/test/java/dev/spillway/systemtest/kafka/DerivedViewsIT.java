@@ -26,7 +26,10 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Compares materialized views, joins of aggregations and second aggregations with their input. */
+/**
+ * Compares materialized and updating views, joins of aggregations and second aggregations with
+ * their input.
+ */
 class DerivedViewsIT {
   private static final String SCRIPT =
       """
@@ -58,6 +61,9 @@ class DerivedViewsIT {
       CREATE VIEW failing AS SELECT SUM(share) AS total FROM (
           SELECT window_end, 1 / product AS share FROM click_counts WHERE product = 0)
                 GROUP BY window_end;
+      CREATE MATERIALIZED VIEW updates AS SELECT product, COUNT(*) AS n FROM clicks GROUP BY product;
+      CREATE MATERIALIZED VIEW first_clicks AS SELECT product, 1 AS n FROM clicks
+        QUALIFY ROW_NUMBER() OVER (PARTITION BY product ORDER BY arrival) = 1;
       CREATE VIEW totals AS SELECT window_start, window_end, product, COUNT(*) AS n
         FROM TABLE(HOP(TABLE purchases, DESCRIPTOR(arrival), INTERVAL '1' SECOND, INTERVAL '1' HOUR))
         GROUP BY window_start, window_end, product;
@@ -111,8 +117,9 @@ class DerivedViewsIT {
       assertCounts(cluster, "hottest", this::countHottest);
       assertCounts(cluster, "peaks", this::countPeaks);
       assertCounts(cluster, "late", (_, endMillis) -> countAllPurchases(endMillis));
+      assertCounts(cluster, "updates", (_, endMillis) -> countUpdated(endMillis));
+      assertCounts(cluster, "first_clicks", (_, endMillis) -> countNewProducts(endMillis));
       assertStream(cluster);
-
       assertFailuresAreDeadLetters(cluster);
     }
   }
@@ -157,6 +164,19 @@ class DerivedViewsIT {
   private Map<Integer, Long> countAllPurchases(long endMillis) {
     return Map.of(
         0, countProducts(purchases, 0, endMillis).values().stream().reduce(0L, Long::sum));
+  }
+
+  private Map<Integer, Long> countUpdated(long endMillis) {
+    Map<Integer, Long> counts = countProducts(clicks, 0, endMillis);
+    counts.keySet().retainAll(countProducts(clicks, endMillis - 1000, endMillis).keySet());
+    return counts;
+  }
+
+  private Map<Integer, Long> countNewProducts(long endMillis) {
+    Map<Integer, Long> counts = countProducts(clicks, 0, endMillis);
+    counts.keySet().removeAll(countProducts(clicks, 0, endMillis - 1000).keySet());
+    counts.replaceAll((_, _) -> 1L);
+    return counts;
   }
 
   private Map<Integer, Long> countPeaks(long startMillis, long endMillis) {
