@@ -4,17 +4,18 @@ Nexmark is a workload that we did not choose, so it shows which SQL is missing a
 
 ## What counts as unchanged
 
-The goal was 12 of 24 with their meaning unchanged. Ten meet it strictly. Four more have the same final rows, so the goal is met only if those count.
+The goal was 12 of 24 with their meaning unchanged. Ten met it at first, and [updating views](updating-views.md) added q15 to q18.
 
 | Option | Result |
 |---|---|
 | q10 as unchanged | No: its subject is the file sink |
 | q15 to q17 as a `TUMBLE` of a day | The same final rows, but nothing until midnight, so no run could check them |
-| **q15 to q17 as a `CUMULATE`** | Each step equals Flink's table at that event time. q17 repeats every auction of the day in each step |
+| q15 to q17 as a `CUMULATE` | Each step equals Flink's table at that event time, but it drops late events, and q17 repeats every auction of the day in each step. They remain for the comparison with Flink |
+| **q15 to q18 as updating views** | The suite's queries. Each second's rows bring a subscriber to Flink's table for the same input. They were not run on Flink |
 | q3 and q20 with a keyed table | Other rows. Of the bids, half go to a hot auction and half to the last hundred, which are 0.2 s old at 10,000 events/s. A join sees the table of 1 to 2 s before |
-| q4, q9, q18 and q19 in a window | Other rows: an auction that spans a bound has two winners, and the originals retract rows |
+| q4, q9 and q19 in a window | Other rows: an auction that spans a bound has two winners, and the originals retract rows |
 
-One feature, a join of two streams with state, is in six of the nine missing queries. Four of the nine also need retractions.
+One feature, a join of two streams with state, is in six of the eight missing queries. Three of the eight also need retractions.
 
 ## The check
 

@@ -112,8 +112,8 @@ SELECT *, price < 10000 AS is_low, price >= 10000 AND price < 1000000 AS is_medi
 FROM bids;
 
 -- The day's bids, bidders and auctions, in total and in three price bands.
-CREATE VIEW q15 AS
-SELECT window_start, window_end,
+CREATE MATERIALIZED VIEW q15 AS
+SELECT DATE_FORMAT(event_time, 'yyyy-MM-dd') AS bid_day,
   COUNT(*) AS bid_count,
   COUNT(*) FILTER (WHERE is_low) AS low_bids,
   COUNT(*) FILTER (WHERE is_medium) AS medium_bids,
@@ -126,12 +126,12 @@ SELECT window_start, window_end,
   COUNT(DISTINCT auction) FILTER (WHERE is_low) AS low_auctions,
   COUNT(DISTINCT auction) FILTER (WHERE is_medium) AS medium_auctions,
   COUNT(DISTINCT auction) FILTER (WHERE is_high) AS high_auctions
-FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
-GROUP BY window_start, window_end;
+FROM banded_bids
+GROUP BY DATE_FORMAT(event_time, 'yyyy-MM-dd');
 
 -- The same for each channel, with the minute of its last bid.
-CREATE VIEW q16 AS
-SELECT window_start, window_end, channel,
+CREATE MATERIALIZED VIEW q16 AS
+SELECT DATE_FORMAT(event_time, 'yyyy-MM-dd') AS bid_day, channel,
   MAX(DATE_FORMAT(event_time, 'HH:mm')) AS last_minute,
   COUNT(*) AS bid_count,
   COUNT(*) FILTER (WHERE is_low) AS low_bids,
@@ -145,20 +145,26 @@ SELECT window_start, window_end, channel,
   COUNT(DISTINCT auction) FILTER (WHERE is_low) AS low_auctions,
   COUNT(DISTINCT auction) FILTER (WHERE is_medium) AS medium_auctions,
   COUNT(DISTINCT auction) FILTER (WHERE is_high) AS high_auctions
-FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
-GROUP BY window_start, window_end, channel;
+FROM banded_bids
+GROUP BY DATE_FORMAT(event_time, 'yyyy-MM-dd'), channel;
 
 -- The day's bids and prices of each auction. The mean is truncated, as Flink's AVG of a BIGINT is.
-CREATE VIEW q17 AS
-SELECT window_start, window_end, auction,
+CREATE MATERIALIZED VIEW q17 AS
+SELECT DATE_FORMAT(event_time, 'yyyy-MM-dd') AS bid_day, auction,
   COUNT(*) AS bid_count,
   COUNT(*) FILTER (WHERE is_low) AS low_bids,
   COUNT(*) FILTER (WHERE is_medium) AS medium_bids,
   COUNT(*) FILTER (WHERE is_high) AS high_bids,
   MIN(price) AS min_price, MAX(price) AS max_price,
   CAST(AVG(price) AS BIGINT) AS mean_price, SUM(price) AS price_sum
-FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
-GROUP BY window_start, window_end, auction;
+FROM banded_bids
+GROUP BY DATE_FORMAT(event_time, 'yyyy-MM-dd'), auction;
+
+-- Each bidder's last bid for each auction.
+CREATE MATERIALIZED VIEW q18 AS
+SELECT auction, bidder, price, channel, url, event_time, extra FROM (
+  SELECT *, ROW_NUMBER() OVER (PARTITION BY bidder, auction ORDER BY event_time DESC) AS recency FROM bids)
+WHERE recency <= 1;
 
 -- The bids whose channel has an id, either a fixed one or a parameter of the URL.
 CREATE MATERIALIZED VIEW q21 AS
@@ -178,3 +184,50 @@ SELECT auction, bidder, price, channel,
   SPLIT_INDEX(url, '/', 4) AS directory_2,
   SPLIT_INDEX(url, '/', 5) AS directory_3
 FROM bids;
+
+-- q15 to q17 in windows of event time. Their rows are final, so Flink must publish the same ones.
+CREATE VIEW q15_cumulate AS
+SELECT window_start, window_end,
+  COUNT(*) AS bid_count,
+  COUNT(*) FILTER (WHERE is_low) AS low_bids,
+  COUNT(*) FILTER (WHERE is_medium) AS medium_bids,
+  COUNT(*) FILTER (WHERE is_high) AS high_bids,
+  COUNT(DISTINCT bidder) AS bidder_count,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_low) AS low_bidders,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_medium) AS medium_bidders,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_high) AS high_bidders,
+  COUNT(DISTINCT auction) AS auction_count,
+  COUNT(DISTINCT auction) FILTER (WHERE is_low) AS low_auctions,
+  COUNT(DISTINCT auction) FILTER (WHERE is_medium) AS medium_auctions,
+  COUNT(DISTINCT auction) FILTER (WHERE is_high) AS high_auctions
+FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
+GROUP BY window_start, window_end;
+
+CREATE VIEW q16_cumulate AS
+SELECT window_start, window_end, channel,
+  MAX(DATE_FORMAT(event_time, 'HH:mm')) AS last_minute,
+  COUNT(*) AS bid_count,
+  COUNT(*) FILTER (WHERE is_low) AS low_bids,
+  COUNT(*) FILTER (WHERE is_medium) AS medium_bids,
+  COUNT(*) FILTER (WHERE is_high) AS high_bids,
+  COUNT(DISTINCT bidder) AS bidder_count,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_low) AS low_bidders,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_medium) AS medium_bidders,
+  COUNT(DISTINCT bidder) FILTER (WHERE is_high) AS high_bidders,
+  COUNT(DISTINCT auction) AS auction_count,
+  COUNT(DISTINCT auction) FILTER (WHERE is_low) AS low_auctions,
+  COUNT(DISTINCT auction) FILTER (WHERE is_medium) AS medium_auctions,
+  COUNT(DISTINCT auction) FILTER (WHERE is_high) AS high_auctions
+FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
+GROUP BY window_start, window_end, channel;
+
+CREATE VIEW q17_cumulate AS
+SELECT window_start, window_end, auction,
+  COUNT(*) AS bid_count,
+  COUNT(*) FILTER (WHERE is_low) AS low_bids,
+  COUNT(*) FILTER (WHERE is_medium) AS medium_bids,
+  COUNT(*) FILTER (WHERE is_high) AS high_bids,
+  MIN(price) AS min_price, MAX(price) AS max_price,
+  CAST(AVG(price) AS BIGINT) AS mean_price, SUM(price) AS price_sum
+FROM TABLE(CUMULATE(TABLE banded_bids, DESCRIPTOR(event_time), INTERVAL '10' SECOND, INTERVAL '1' DAY))
+GROUP BY window_start, window_end, auction;

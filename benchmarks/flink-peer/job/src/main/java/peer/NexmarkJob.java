@@ -50,7 +50,7 @@ public final class NexmarkJob {
                           'format' = 'json', 'json.timestamp-format.standard' = 'ISO-8601',
                           'scan.startup.mode' = 'earliest-offset', %s)
                         """.formatted(statement.group(3), SqlJob.formatProperties(settings.getConsumerProperties())));
-            } else if (statement.group(1).equals("VIEW") && (queries.contains(name) || !name.matches("q\\d+"))) {
+            } else if (statement.group(1).equals("VIEW") && (queries.contains(name) || !name.matches("q\\d.*"))) {
                 tables.executeSql("CREATE TEMPORARY VIEW " + name + (name.equals("q7") ? HIGHEST_BIDS : statement.group(3)));
             }
         }

@@ -26,16 +26,20 @@ final class AuctionProducers implements AutoCloseable {
   private static final String LABEL_TABLE = "auction_labels";
   private static final long HEARTBEAT_INTERVAL_MILLIS = 10;
 
+  private static final int OFFSET_BITS = 52;
+
   private final Violations violations;
   private final List<KafkaProducer<byte[], byte[]>> producers = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicLongArray arrivalMillis;
+  private final AtomicLongArray positions;
   private final AtomicLong pendingCount = new AtomicLong();
   private final AtomicLong maxLagMicros = new AtomicLong();
 
   AuctionProducers(NexmarkSpec spec, Target target, Violations violations) {
     this.violations = violations;
     arrivalMillis = new AtomicLongArray((int) new Schedule(spec.rates()).getEventCount());
+    positions = new AtomicLongArray(arrivalMillis.length());
     ProducerSettings settings =
         ProducerSettings.of(spec.producerCount(), ProducerSettings.Protocol.KAFKA);
     for (int index = 0; index < spec.producerCount(); index++) {
@@ -78,6 +82,11 @@ final class AuctionProducers implements AutoCloseable {
     return arrivalMillis.get(eventIndex);
   }
 
+  /** Returns a number that orders the events by their partition and offset. */
+  long getPosition(int eventIndex) {
+    return positions.get(eventIndex);
+  }
+
   /** Returns the longest time from an event's scheduled send until a producer got it. */
   long getMaxLagMicros() {
     return maxLagMicros.get();
@@ -102,6 +111,7 @@ final class AuctionProducers implements AutoCloseable {
               createRecord(partition, generator.generateEvent(index)),
               (metadata, failure) -> {
                 arrivalMillis.set(eventIndex, metadata.timestamp());
+                positions.set(eventIndex, (long) partition << OFFSET_BITS | metadata.offset());
                 recordOutcome(failure);
               });
     }

@@ -1,6 +1,7 @@
 package dev.spillway.testkit.nexmark;
 
 import static java.time.ZoneOffset.UTC;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
 import com.carrotsearch.hppc.LongHashSet;
@@ -13,15 +14,20 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -33,6 +39,7 @@ final class NexmarkOracle {
   /** The size of every window but a day's, and the step of a day's. */
   static final long WINDOW_MILLIS = 10_000;
 
+  private static final long UPDATE_MILLIS = 1000;
   private static final long HOP_MILLIS = 2000;
   private static final long DAY_MILLIS = 86_400_000;
   private static final BigDecimal EUROS_PER_DOLLAR = new BigDecimal("0.908");
@@ -41,6 +48,7 @@ final class NexmarkOracle {
 
   private final AuctionGenerator generator;
   private final IntToLongFunction arrivalMillis;
+  private final IntToLongFunction positions;
   private final long lastWindowEnd;
   private final int eventCount;
 
@@ -48,11 +56,17 @@ final class NexmarkOracle {
    * Creates the oracle of a run whose events have all been acknowledged.
    *
    * @param arrivalMillis the arrival time of the event with an index
+   * @param positions orders the events with the same time
    * @param lastWindowEnd windows that end later are omitted
    */
-  NexmarkOracle(AuctionGenerator generator, IntToLongFunction arrivalMillis, long lastWindowEnd) {
+  NexmarkOracle(
+      AuctionGenerator generator,
+      IntToLongFunction arrivalMillis,
+      IntToLongFunction positions,
+      long lastWindowEnd) {
     this.generator = generator;
     this.arrivalMillis = arrivalMillis;
+    this.positions = positions;
     this.lastWindowEnd = lastWindowEnd;
     eventCount = Math.toIntExact(generator.getSchedule().getEventCount());
   }
@@ -77,19 +91,28 @@ final class NexmarkOracle {
                       bid.price(),
                       bid.time(),
                       bid.extra(),
-                      bid.time().atZone(UTC).toLocalDate().toString(),
+                      formatDay(bid),
                       formatMinute(bid.time())));
       case Q12 -> countBidsByArrival();
       case Q13 -> bids.map(bid -> createRow(bid, bid.price(), bid.time(), findLabel(bid)));
       case Q14 -> bids.filter(NexmarkOracle::isInEuroRange).map(NexmarkOracle::describeBid);
-      case Q15 -> computeDays(_ -> "", (_, totals) -> totals.listCounts());
+      case Q15 -> computeUpdates(bid -> List.of(formatDay(bid)), BidTotals::listCounts);
       case Q16 ->
+          computeUpdates(
+              bid -> List.of(formatDay(bid), bid.channel()),
+              totals -> concatenate(List.of(formatMinute(totals.lastTime)), totals.listCounts()));
+      case Q17 ->
+          computeUpdates(
+              bid -> List.of(formatDay(bid), bid.auction()), BidTotals::listPriceFigures);
+      case Q18 -> computeLastBids();
+      case Q15_CUMULATE -> computeDays(_ -> "", (_, totals) -> totals.listCounts());
+      case Q16_CUMULATE ->
           computeDays(
               Bid::channel,
               (channel, totals) ->
                   concatenate(
                       List.of(channel, formatMinute(totals.lastTime)), totals.listCounts()));
-      case Q17 ->
+      case Q17_CUMULATE ->
           computeDays(
               Bid::auction,
               (auction, totals) -> concatenate(List.of(auction), totals.listPriceFigures()));
@@ -137,6 +160,10 @@ final class NexmarkOracle {
   private static ExpectedRow splitUrl(Bid bid) {
     String[] parts = bid.url().split("/", -1);
     return createRow(bid, bid.price(), bid.channel(), parts[3], parts[4], parts[5]);
+  }
+
+  private static String formatDay(Bid bid) {
+    return bid.time().atZone(UTC).toLocalDate().toString();
   }
 
   private static String formatMinute(Instant time) {
@@ -225,6 +252,66 @@ final class NexmarkOracle {
             });
   }
 
+  private Stream<ExpectedRow> computeUpdates(
+      Function<Bid, List<?>> getKey, Function<BidTotals, List<?>> listValues) {
+    Map<List<?>, BidTotals> totals = new HashMap<>();
+    return replayBids(
+        getKey,
+        (key, index) -> totals.computeIfAbsent(key, _ -> new BidTotals()).add(getBid(index)),
+        key -> listValues.apply(requireNonNull(totals.get(key))));
+  }
+
+  private Stream<ExpectedRow> computeLastBids() {
+    Map<List<?>, Integer> lastIndexes = new HashMap<>();
+    BinaryOperator<Integer> selectLater =
+        BinaryOperator.maxBy(
+            Comparator.<Integer>comparingLong(generator::getEventMillis)
+                .thenComparingLong(positions::applyAsLong));
+    return replayBids(
+        bid -> List.of(bid.auction(), bid.bidder()),
+        (key, index) -> lastIndexes.merge(key, index, selectLater),
+        key -> {
+          Bid bid = getBid(requireNonNull(lastIndexes.get(key)));
+          return List.of(bid.price(), bid.channel(), bid.url(), bid.time(), bid.extra());
+        });
+  }
+
+  /**
+   * Passes the index of each bid to {@code addBid}, second by second of their arrival. Returns a
+   * row for each key with a bid in that second: the key, and then {@code listValues} of it.
+   */
+  private Stream<ExpectedRow> replayBids(
+      Function<Bid, List<?>> getKey,
+      ObjIntConsumer<List<?>> addBid,
+      Function<List<?>, List<?>> listValues) {
+    Map<Long, List<Integer>> indexesBySecond =
+        IntStream.range(0, eventCount)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    index -> roundDown(arrivalMillis.applyAsLong(index), UPDATE_MILLIS),
+                    TreeMap::new,
+                    Collectors.toList()));
+    return indexesBySecond.entrySet().stream()
+        .flatMap(
+            second -> {
+              Set<List<?>> changedKeys = new HashSet<>();
+              for (int index : second.getValue()) {
+                if (generator.generateEvent(index) instanceof Bid bid) {
+                  changedKeys.add(getKey.apply(bid));
+                  addBid.accept(getKey.apply(bid), index);
+                }
+              }
+              Instant endTime = Instant.ofEpochMilli(second.getKey() + UPDATE_MILLIS);
+              return changedKeys.stream()
+                  .map(key -> new ExpectedRow(endTime, concatenate(key, listValues.apply(key))));
+            });
+  }
+
+  private Bid getBid(int index) {
+    return (Bid) generator.generateEvent(index);
+  }
+
   private Stream<Long> listStepEnds(long stepMillis) {
     return LongStream.iterate(
             roundDown(generator.getEventMillis(0), stepMillis) + stepMillis,
@@ -280,7 +367,6 @@ final class NexmarkOracle {
       final LongHashSet auctions = new LongHashSet();
     }
 
-    /** Bids must be added in the order of their times. */
     void add(Bid bid) {
       int bandIndex = bid.price() < 10_000 ? 1 : bid.price() < 1_000_000 ? 2 : 3;
       for (Band band : List.of(bands.getFirst(), bands.get(bandIndex))) {
@@ -289,7 +375,7 @@ final class NexmarkOracle {
         band.auctions.add(bid.auction());
       }
       prices.accept(bid.price());
-      lastTime = bid.time();
+      lastTime = Collections.max(List.of(lastTime, bid.time()));
     }
 
     List<?> listCounts() {

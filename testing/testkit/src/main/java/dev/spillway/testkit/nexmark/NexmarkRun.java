@@ -98,7 +98,9 @@ public final class NexmarkRun {
             .reduce(generator.getEventMillis(eventCount - 1), Math::max);
     // The windows of a day go on after the last event.
     long lastWindowEnd = lastMillis + NexmarkOracle.WINDOW_MILLIS;
-    NexmarkOracle oracle = new NexmarkOracle(generator, producers::getArrivalMillis, lastWindowEnd);
+    NexmarkOracle oracle =
+        new NexmarkOracle(
+            generator, producers::getArrivalMillis, producers::getPosition, lastWindowEnd);
     Map<Query, Long> expectedCounts =
         spec.queries().parallelStream()
             .collect(Collectors.toMap(query -> query, query -> oracle.computeRows(query).count()));

@@ -15,13 +15,17 @@ public enum Query {
   Q12("window_start window_end bidder bid_count"),
   Q13("auction bidder price event_time label"),
   Q14("auction bidder euro_price time_of_day event_time extra c_count"),
-  Q15("window_start window_end " + Query.BID_COUNTS + " " + Query.DISTINCT_COUNTS),
-  Q16(
+  Q15("bid_day " + Query.BID_COUNTS + " " + Query.DISTINCT_COUNTS),
+  Q16("bid_day channel last_minute " + Query.BID_COUNTS + " " + Query.DISTINCT_COUNTS),
+  Q17("bid_day auction " + Query.BID_COUNTS + " min_price max_price mean_price price_sum"),
+  Q18("auction bidder price channel url event_time extra"),
+  Q15_CUMULATE("window_start window_end " + Query.BID_COUNTS + " " + Query.DISTINCT_COUNTS),
+  Q16_CUMULATE(
       "window_start window_end channel last_minute "
           + Query.BID_COUNTS
           + " "
           + Query.DISTINCT_COUNTS),
-  Q17(
+  Q17_CUMULATE(
       "window_start window_end auction "
           + Query.BID_COUNTS
           + " min_price max_price mean_price price_sum"),
