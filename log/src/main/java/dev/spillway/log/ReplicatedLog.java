@@ -152,8 +152,7 @@ public final class ReplicatedLog {
                     .isEmpty()));
     consensus.start();
     Scheduler mainLoop = environment.mainLoop();
-    environment.network().listen(PeerChannel.CHUNKS, mainLoop, chunkProtocol);
-    environment.network().listen(PeerChannel.RESULT_CHUNKS, mainLoop, chunkProtocol);
+    chunkProtocol.listen(environment);
     environment.network().listen(PeerChannel.SEQUENCER, mainLoop, (_, bytes) -> applyFeed(bytes));
     environment.network().listen(PeerChannel.BACKUP, mainLoop, snapshots);
     mainLoop.repeat(config.timing().getTickMillis(), this::tick);
@@ -449,8 +448,7 @@ public final class ReplicatedLog {
     closeInputIfDraining();
     if (getIncarnation() == 0) {
       // Under its first input, a cold node needs up to a second for a handshake's round trips.
-      peers.connectAll(PeerChannel.CHUNKS);
-      peers.connectAll(PeerChannel.RESULT_CHUNKS);
+      chunkProtocol.connect(peers::connectAll);
       peers.connectAll(PeerChannel.EXCHANGE);
     }
     appender.refuseUnstorableChunks();

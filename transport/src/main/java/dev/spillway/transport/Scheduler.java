@@ -10,6 +10,11 @@ import java.util.concurrent.TimeUnit;
 public interface Scheduler extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
+  /** As {@link #schedule}, for a task that syncs a file. The simulator adds the disk's delay. */
+  default Cancellable scheduleBlocking(long delayNanos, Runnable task) {
+    return schedule(delayNanos, task);
+  }
+
   /** Runs {@code task} once, after at most {@code intervalMillis}, which must be positive. */
   default void scheduleTick(long intervalMillis, Runnable task) {
     schedule(TimeUnit.MILLISECONDS.toNanos(intervalMillis), task);

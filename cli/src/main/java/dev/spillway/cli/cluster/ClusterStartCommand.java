@@ -89,7 +89,7 @@ public final class ClusterStartCommand implements Callable<Integer> {
       names = "--node-cpus",
       paramLabel = "LIST",
       description =
-          "Pins nodes to CPUs, such as 0-7. If the list divides into two or more CPUs per node,"
+          "Pins nodes to CPUs, such as 0-7. If the list divides equally among them,"
               + " each node gets its own.")
   private @Nullable String nodeCpus;
 

@@ -44,11 +44,11 @@ record CpuList(List<Integer> cpus) {
 
   /**
    * Returns one of {@code shareCount} equal, disjoint shares, or the whole list if it has no such
-   * shares of at least two CPUs.
+   * shares.
    */
   CpuList getShare(int index, int shareCount) {
     int size = cpus.size() / shareCount;
-    return size < 2 || cpus.size() % shareCount != 0
+    return size == 0 || cpus.size() % shareCount != 0
         ? this
         : new CpuList(cpus.subList(index * size, (index + 1) * size));
   }

@@ -11,15 +11,16 @@ class CpuListTest {
   @Test
   void dividesIntoDisjointShares() {
     assertThat(list.getShare(0, 3).cpus()).containsExactly(0, 2);
+    assertThat(list.getShare(1, 6).cpus()).containsExactly(2);
     assertThat(list.getShare(2, 3).pin(new ProcessBuilder("node")).command())
         .containsExactly("taskset", "-c", "6,9", "node");
   }
 
   @Test
-  void staysWholeIfSharesWouldBeUnequalOrSingleCpus() {
+  void staysWholeIfSharesWouldBeUnequalOrEmpty() {
     CpuList oddList = new CpuList(List.of(0, 1, 2, 3, 4));
 
     assertThat(oddList.getShare(1, 2)).isEqualTo(oddList);
-    assertThat(list.getShare(1, 6)).isEqualTo(list);
+    assertThat(list.getShare(1, 7)).isEqualTo(list);
   }
 }

@@ -14,8 +14,8 @@ import java.util.random.RandomGenerator;
  * @param mainLoop runs the protocol logic and never blocks
  * @param consensusLoop runs Raft, and blocks on {@code consensusDisk}
  * @param timerLoop runs only a timer, whose lateness shows whether the machine lacks CPU time
- * @param inputWriter blocks on {@code chunkDisk} for input chunks
- * @param resultWriter blocks on {@code chunkDisk} for result chunks
+ * @param inputWriter receives the peers' input chunks, and blocks on {@code chunkDisk} for input
+ * @param resultWriter does the same for result chunks
  * @param chunkReader blocks on reads of {@code chunkDisk}
  * @param snapshotWriter encodes the sequencer's state, and blocks on {@code consensusDisk} for it
  */
@@ -26,8 +26,8 @@ public record LogEnvironment(
     Scheduler mainLoop,
     Scheduler consensusLoop,
     Scheduler timerLoop,
-    Executor inputWriter,
-    Executor resultWriter,
+    Scheduler inputWriter,
+    Scheduler resultWriter,
     Executor chunkReader,
     Executor snapshotWriter,
     Disk consensusDisk,

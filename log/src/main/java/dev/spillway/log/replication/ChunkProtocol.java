@@ -1,5 +1,7 @@
 package dev.spillway.log.replication;
 
+import dev.spillway.log.config.LogEnvironment;
+import java.util.function.Consumer;
 import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
@@ -18,9 +20,11 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Serves this node's store to its peers, and sends requests to theirs, on {@link
- * PeerChannel#CHUNKS}. Results have {@link PeerChannel#RESULT_CHUNKS}, so that they do not queue
- * behind a burst's input, and their repair delays no input.
+ * Serves this node's store to its peers, and sends requests to theirs. Results have channels of
+ * their own, so that they do not queue behind a burst's input, and their repair delays no input.
+ *
+ * <p>A copy goes to the replica's disk writer, which receives, syncs and confirms it without its
+ * main loop. All other messages go to main loops, so that a slow disk delays only its own copies.
  */
 public final class ChunkProtocol implements PeerListener {
   /** Receives the answers to this node's requests. */
@@ -44,6 +48,13 @@ public final class ChunkProtocol implements PeerListener {
   /** Stands in the header of a message that names its chunks in a list. */
   private static final long NO_CHUNK_ID = 0;
 
+  private static final List<PeerChannel> MAIN_LOOP_CHANNELS =
+      List.of(
+          PeerChannel.CHUNKS,
+          PeerChannel.RESULT_CHUNKS,
+          PeerChannel.INPUT_RECEIPTS,
+          PeerChannel.RESULT_RECEIPTS);
+
   private final int localId;
   private final PeerNetwork network;
   private final ChunkStore store;
@@ -63,6 +74,20 @@ public final class ChunkProtocol implements PeerListener {
     this.replies = replies;
   }
 
+  /** Registers the listeners of all channels that carry chunks. */
+  public void listen(LogEnvironment environment) {
+    MAIN_LOOP_CHANNELS.forEach(channel -> network.listen(channel, environment.mainLoop(), this));
+    network.listen(PeerChannel.INPUT_COPIES, environment.inputWriter(), this);
+    network.listen(PeerChannel.RESULT_COPIES, environment.resultWriter(), this);
+  }
+
+  /** Opens the connections of those channels. */
+  public void connect(Consumer<PeerChannel> connector) {
+    MAIN_LOOP_CHANNELS.forEach(connector);
+    connector.accept(PeerChannel.INPUT_COPIES);
+    connector.accept(PeerChannel.RESULT_COPIES);
+  }
+
   void requestStore(int nodeId, DiskRecord chunk) {
     monitor.recordRequest(nodeId, chunk.getKey(), chunk.getSize());
     if (nodeId == localId) {
@@ -70,7 +95,8 @@ public final class ChunkProtocol implements PeerListener {
       store.write(chunk, monitor.getMeanNanos() / 2, () -> onStored(localId, chunk.getKey()));
     } else {
       long chunkId = chunk.getKey();
-      network.send(nodeId, getChannel(chunkId), begin(STORE, chunkId).toBuffer(), chunk.bytes());
+      PeerChannel channel = isResult(chunkId) ? PeerChannel.RESULT_COPIES : PeerChannel.INPUT_COPIES;
+      network.send(nodeId, channel, begin(STORE, chunkId).toBuffer(), chunk.bytes());
     }
   }
 
@@ -84,7 +110,7 @@ public final class ChunkProtocol implements PeerListener {
       monitor.recordRequest(nodeId, chunk.chunkId(), chunk.length());
       network.send(
           nodeId,
-          getChannel(chunk.chunkId()),
+          getReadChannel(chunk.chunkId()),
           begin(FETCH, chunk.chunkId()).writeInt(chunk.checksum()).toBuffer());
     }
   }
@@ -133,12 +159,9 @@ public final class ChunkProtocol implements PeerListener {
 
   private void storeReplica(int senderId, DiskRecord chunk) {
     long chunkId = chunk.getKey();
-    if (isResult(chunkId)) {
-      store.cacheResult(chunk);
-    }
-    store.write(
-        chunk,
-        () -> network.send(senderId, getChannel(chunkId), begin(STORED, chunkId).toBuffer()));
+    PeerChannel channel =
+        isResult(chunkId) ? PeerChannel.RESULT_RECEIPTS : PeerChannel.INPUT_RECEIPTS;
+    store.writeReplica(chunk, () -> network.send(senderId, channel, begin(STORED, chunkId).toBuffer()));
   }
 
   private void onStored(int nodeId, long chunkId) {
@@ -149,10 +172,10 @@ public final class ChunkProtocol implements PeerListener {
   /** Also used without a request, for a node that is about to read the chunk. */
   void sendFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk) {
     ByteBuffer bytes = chunk.map(DiskRecord::bytes).orElse(ByteBuffer.allocate(0));
-    network.send(nodeId, getChannel(chunkId), begin(FETCHED, chunkId).toBuffer(), bytes);
+    network.send(nodeId, getReadChannel(chunkId), begin(FETCHED, chunkId).toBuffer(), bytes);
   }
 
-  private static PeerChannel getChannel(long chunkId) {
+  private static PeerChannel getReadChannel(long chunkId) {
     return isResult(chunkId) ? PeerChannel.RESULT_CHUNKS : PeerChannel.CHUNKS;
   }
 

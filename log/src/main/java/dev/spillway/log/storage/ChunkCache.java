@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The newest chunks, up to a total size. A chunk leaves with its last expected read. */
+/** The newest chunks, up to a total size. A chunk leaves with its last expected read. Thread-safe. */
 final class ChunkCache {
   private record Entry(DiskRecord chunk, int remainingReadCount) {}
 
@@ -16,7 +16,7 @@ final class ChunkCache {
     this.capacityBytes = capacityBytes;
   }
 
-  void put(DiskRecord chunk, int readCount) {
+  synchronized void put(DiskRecord chunk, int readCount) {
     if (chunks.putIfAbsent(chunk.getKey(), new Entry(chunk, readCount)) == null) {
       byteCount += chunk.getSize();
     }
@@ -25,7 +25,7 @@ final class ChunkCache {
     }
   }
 
-  @Nullable DiskRecord read(long chunkId) {
+  synchronized @Nullable DiskRecord read(long chunkId) {
     Entry entry = chunks.get(chunkId);
     if (entry == null) {
       return null;
@@ -45,7 +45,7 @@ final class ChunkCache {
     }
   }
 
-  void removeIf(LongPredicate condition) {
+  synchronized void removeIf(LongPredicate condition) {
     chunks.keySet().stream().filter(condition::test).toList().forEach(this::remove);
   }
 }

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The chunks on this node's disk, with its own latest input and the latest results also in memory.
  * Input and results have separate files and writers, because they live for seconds and for hours.
- * Runs on the main loop.
+ * Runs on the main loop, except for {@link #writeReplica}. The monitor guards the free space.
  */
 public final class ChunkStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStore.class);
@@ -75,7 +75,7 @@ public final class ChunkStore {
             config.segmentBytes(),
             Integer.MAX_VALUE,
             MAX_QUEUED_RESULT_BYTES);
-    resultCleaner = new SegmentCleaner(results);
+    resultCleaner = new SegmentCleaner(results, environment.mainLoop());
     resultPreallocator = new SegmentPreallocator(environment, results, config.segmentBytes());
   }
 
@@ -128,7 +128,7 @@ public final class ChunkStore {
     return estimateFreeBytes() - byteCount >= config.reservedDiskBytes() / 4 * 3;
   }
 
-  private long estimateFreeBytes() {
+  private synchronized long estimateFreeBytes() {
     return freeBytes - (acceptedBytes - measuredAcceptedBytes);
   }
 
@@ -146,26 +146,51 @@ public final class ChunkStore {
    * slackNanos}. Input uses that time to wait for the other chunks of its round.
    */
   public void write(DiskRecord chunk, long slackNanos, Runnable onDurable) {
+    append(chunk, slackNanos, () -> environment.mainLoop().execute(onDurable));
+  }
+
+  /**
+   * As {@link #write(DiskRecord, Runnable)}, for a peer's chunk. The call and {@code onDurable} run
+   * on the chunk's writer, so that the peer does not wait for this node's main loop.
+   */
+  public void writeReplica(DiskRecord chunk, Runnable onDurable) {
+    if (!isInput(chunk.getKey())) {
+      cacheResult(chunk);
+    }
+    append(chunk, 0, onDurable);
+  }
+
+  private void append(DiskRecord chunk, long slackNanos, Runnable onDurable) {
+    if (!tryReserveSpace(chunk)) {
+      return;
+    }
+    if (isInput(chunk.getKey())) {
+      input.write(chunk, computeInputLingerNanos(slackNanos), onDurable);
+    } else {
+      results.write(
+          chunk,
+          0,
+          () -> {
+            onDurable.run();
+            environment.mainLoop().execute(() -> resultCleaner.addWritten(ChunkKey.of(chunk)));
+          });
+    }
+  }
+
+  private synchronized boolean tryReserveSpace(DiskRecord chunk) {
     SegmentLog log = getLog(chunk.getKey());
     ChunkKey key = ChunkKey.of(chunk);
-    if (!log.contains(key) && !log.isBeingWritten(key)) {
-      int size = chunk.getSize();
-      long minFreeBytes = config.reservedDiskBytes() / (size < MIN_LARGE_CHUNK_BYTES ? 8 : 4);
-      if (estimateFreeBytes() + log.getSpareBytes() - size < minFreeBytes) {
-        lastRefusalMillis = environment.clock().getMonotonicMillis();
-        return;
-      }
-      acceptedBytes += size;
+    if (log.isBeingWritten(key) || log.contains(key)) {
+      return true;
     }
-    log.write(
-        chunk,
-        isInput(key.chunkId()) ? computeInputLingerNanos(slackNanos) : 0,
-        () -> {
-          if (!isInput(key.chunkId())) {
-            resultCleaner.addWritten(key);
-          }
-          onDurable.run();
-        });
+    int size = chunk.getSize();
+    long minFreeBytes = config.reservedDiskBytes() / (size < MIN_LARGE_CHUNK_BYTES ? 8 : 4);
+    if (estimateFreeBytes() + log.getSpareBytes() - size < minFreeBytes) {
+      lastRefusalMillis = environment.clock().getMonotonicMillis();
+      return false;
+    }
+    acceptedBytes += size;
+    return true;
   }
 
   /** A chunk that arrives more than half an interval later belongs to the next round. */
@@ -239,7 +264,7 @@ public final class ChunkStore {
     return ProposalId.getKind(chunkId) == ProposalKind.INPUT;
   }
 
-  private void measureFreeSpace() {
+  private synchronized void measureFreeSpace() {
     if (!isMeasuring) {
       isMeasuring = true;
       long finishedBytes = acceptedBytes - input.getQueuedBytes() - results.getQueuedBytes();
@@ -261,7 +286,7 @@ public final class ChunkStore {
     }
   }
 
-  private void updateFullness(long freeBytes, long finishedBytes) {
+  private synchronized void updateFullness(long freeBytes, long finishedBytes) {
     measuredAcceptedBytes = finishedBytes;
     isMeasuring = false;
     this.freeBytes = freeBytes;

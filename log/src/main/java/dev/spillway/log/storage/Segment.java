@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of chunk records. The counters belong to the main loop, the file to the disk threads.
+ * One file of chunk records. Its {@link SegmentLog} guards the counters, and this object the file.
  * The file stays open only while it is being written.
  */
 final class Segment {

@@ -1,5 +1,6 @@
 package dev.spillway.log.storage;
 
+import java.util.concurrent.Executor;
 import dev.spillway.log.state.collection.CursorMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -26,9 +27,10 @@ final class SegmentCleaner {
   private static final int SCAN_CHUNKS_PER_STEP = 2_048;
 
   private final SegmentLog log;
-  private final CursorMap<ChunkKey, ?>.Cursor garbageScan;
-  private final CursorMap<ChunkKey, ?>.Cursor sparseScan;
-  private final CursorMap<ChunkKey, ?>.Cursor scrubScan;
+  private final Executor mainLoop;
+  private final SegmentLog.KeyScan garbageScan;
+  private final SegmentLog.KeyScan sparseScan;
+  private final SegmentLog.KeyScan scrubScan;
   private final Deque<ChunkKey> keys = new ArrayDeque<>();
 
   /** The chunks that may be garbage. A result that loses to its hedge is never committed. */
@@ -40,11 +42,12 @@ final class SegmentCleaner {
   private boolean isScrubbing;
   private boolean isReading;
 
-  SegmentCleaner(SegmentLog log) {
+  SegmentCleaner(SegmentLog log, Executor mainLoop) {
+    this.mainLoop = mainLoop;
     this.log = log;
-    garbageScan = log.openCursor();
-    sparseScan = log.openCursor();
-    scrubScan = log.openCursor();
+    garbageScan = log.openScan();
+    sparseScan = log.openScan();
+    scrubScan = log.openScan();
   }
 
   /** The newest chunks come first, because a crash can have torn them. */
@@ -82,12 +85,12 @@ final class SegmentCleaner {
     uncommittedKeys.removeIf(
         key -> isCommitted.test(key.chunkId()) || log.removeIfGarbage(key, isGarbage));
     var _ =
-        garbageScan.advance(SCAN_CHUNKS_PER_STEP, (key, _) -> log.removeIfGarbage(key, isGarbage));
+        garbageScan.advance(SCAN_CHUNKS_PER_STEP, key -> log.removeIfGarbage(key, isGarbage));
     if (keys.isEmpty()) {
       var _ =
           sparseScan.advance(
               SCAN_CHUNKS_PER_STEP,
-              (key, _) -> {
+              key -> {
                 if (log.isInSparseSegment(key)) {
                   keys.add(key);
                 }
@@ -104,7 +107,7 @@ final class SegmentCleaner {
     }
     long byteCount = 0;
     while (byteCount < SCRUB_BYTES_PER_STEP && isScrubbing) {
-      isScrubbing = scrubScan.advance(1, (key, _) -> keys.add(key));
+      isScrubbing = scrubScan.advance(1, key -> keys.add(key));
       byteCount +=
           keys.isEmpty() ? 0 : Math.max(MIN_SCRUB_READ_BYTES, log.getStoredBytes(keys.getLast()));
     }
@@ -123,7 +126,7 @@ final class SegmentCleaner {
   private void moveIfSparse(Optional<DiskRecord> chunk) {
     isReading = false;
     if (chunk.isPresent() && log.isInSparseSegment(activeKey)) {
-      log.append(chunk.get(), 0, this::processNextChunk);
+      log.append(chunk.get(), 0, () -> mainLoop.execute(this::processNextChunk));
     } else {
       processNextChunk();
     }

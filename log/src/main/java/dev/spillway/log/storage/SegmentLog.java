@@ -1,5 +1,6 @@
 package dev.spillway.log.storage;
 
+import dev.spillway.transport.Scheduler;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.collection.CursorMap;
 import dev.spillway.log.state.command.ProposalId;
@@ -28,7 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores chunks of one lifetime in append-only segment files, with one sync for all that arrive
- * during the previous one. Methods and callbacks run on the main loop.
+ * during the previous one. The writer thread stores the peers' chunks without the main loop, so
+ * this object's monitor guards all state, including the counters of its segments. No disk access
+ * holds it. Callbacks of writes run on the writer, and all others on the main loop.
  *
  * <p>Empty segments are overwritten rather than deleted, because a sync that allocates no blocks is
  * much cheaper. A restart may therefore find old chunks again, which is harmless: a chunk id is
@@ -44,6 +47,12 @@ final class SegmentLog {
   private static final long MIN_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_RESCAN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A position among the stored chunks, which stays valid while they change. */
+  interface KeyScan {
+    /** See {@link CursorMap.Cursor#advance}. */
+    boolean advance(int maxCount, Consumer<ChunkKey> visitor);
+  }
+
   private record Location(Segment segment, long position, int size) {}
 
   private record Rescan(Segment segment, long delayNanos, long failureNanos) {}
@@ -54,7 +63,7 @@ final class SegmentLog {
   private record Write(DiskRecord record, List<Runnable> onDurable) {}
 
   private final LogEnvironment environment;
-  private final Executor writer;
+  private final Scheduler writer;
   private final ProposalKind kind;
   private final String prefix;
   private final int segmentBytes;
@@ -70,7 +79,10 @@ final class SegmentLog {
   /** The indexed copies whose latest read failed, and whether that has been logged. */
   private final Map<Location, Boolean> isLoggedByUnusableCopy = new HashMap<>();
 
-  private final Map<ChunkKey, Write> writes = new LinkedHashMap<>();
+  /** The records that are not synced yet, and those of them that wait for the next sync. */
+  private final Map<ChunkKey, Write> writes = new HashMap<>();
+
+  private final List<Write> nextBatch = new ArrayList<>();
   private final ArrayDeque<Segment> spareSegments = new ArrayDeque<>();
   private final List<Rescan> rescans = new ArrayList<>();
   private @Nullable Segment current;
@@ -81,11 +93,10 @@ final class SegmentLog {
   /** The segments whose latest scan failed, including those that are being scanned again. */
   private int unindexedSegmentCount;
 
-  private boolean isWriting;
-  private @Nullable Cancellable lingerTimer;
+  private Cancellable batchTimer = () -> {};
 
-  /** The earliest end of a linger among the chunks that the writer does not have yet. */
-  private OptionalLong dueNanos = OptionalLong.empty();
+  /** The earliest end of a linger in {@link #nextBatch}. */
+  private long dueNanos;
 
   private OptionalLong lastFailureMillis = OptionalLong.empty();
 
@@ -97,7 +108,7 @@ final class SegmentLog {
 
   SegmentLog(
       LogEnvironment environment,
-      Executor writer,
+      Scheduler writer,
       ProposalKind kind,
       int segmentBytes,
       int fullBatchSize,
@@ -144,7 +155,7 @@ final class SegmentLog {
     return unverifiedKeys;
   }
 
-  private List<ChunkKey> indexSegment(Segment segment, RecordScan scan, long rescanNanos) {
+  private synchronized List<ChunkKey> indexSegment(Segment segment, RecordScan scan, long rescanNanos) {
     List<ChunkKey> unverifiedKeys = new ArrayList<>();
     for (RecordScan.Entry entry : scan.getEntries()) {
       Location location = new Location(segment, entry.position(), entry.size());
@@ -176,7 +187,7 @@ final class SegmentLog {
   }
 
   /** Scans the segments again whose latest scan failed, with exponential backoff. */
-  void rescanSegments() {
+  synchronized void rescanSegments() {
     long nowNanos = environment.clock().getMonotonicNanos();
     for (Rescan rescan : List.copyOf(rescans)) {
       if (nowNanos - rescan.failureNanos() >= rescan.delayNanos()) {
@@ -184,16 +195,18 @@ final class SegmentLog {
         long nextDelayNanos = Math.min(MAX_RESCAN_NANOS, 2 * rescan.delayNanos());
         runOnReader(
             () -> RecordScan.scanSegment(rescan.segment(), segmentBytes, Integer.MAX_VALUE),
-            scan -> {
-              unindexedSegmentCount--;
-              var _ = indexSegment(rescan.segment(), scan, nextDelayNanos);
-            });
+            scan -> finishRescan(rescan.segment(), scan, nextDelayNanos));
       }
     }
   }
 
+  private synchronized void finishRescan(Segment segment, RecordScan scan, long nextDelayNanos) {
+    unindexedSegmentCount--;
+    var _ = indexSegment(segment, scan, nextDelayNanos);
+  }
+
   /** Returns whether the chunk has a synced copy that no read has found unusable. */
-  boolean contains(ChunkKey key) {
+  synchronized boolean contains(ChunkKey key) {
     for (Location copy : getCopies(key)) {
       if (!isLoggedByUnusableCopy.containsKey(copy)) {
         return true;
@@ -203,7 +216,7 @@ final class SegmentLog {
   }
 
   /** As {@link #contains}, but also counts an unusable copy, and any file that is not indexed. */
-  boolean mayContain(ChunkKey key) {
+  synchronized boolean mayContain(ChunkKey key) {
     return !getCopies(key).isEmpty() || unindexedSegmentCount > 0;
   }
 
@@ -212,27 +225,27 @@ final class SegmentLog {
   }
 
   /** Returns the size of the empty segments. */
-  long getSpareBytes() {
+  synchronized long getSpareBytes() {
     return spareSegments.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
   /** Returns the bytes that are used of the current segment. */
-  long getWritePosition() {
+  synchronized long getWritePosition() {
     return current == null ? 0 : current.writePosition;
   }
 
   /** Continues in a spare segment, if there is one and each write grows the current one's file. */
-  void leaveGrowingSegment() {
+  synchronized void leaveGrowingSegment() {
     if (current != null && current.fileBytes < segmentBytes && !spareSegments.isEmpty()) {
       closeCurrent();
     }
   }
 
-  long getQueuedBytes() {
+  synchronized long getQueuedBytes() {
     return queuedBytes;
   }
 
-  boolean hasFailedSince(long monotonicMillis) {
+  synchronized boolean hasFailedSince(long monotonicMillis) {
     return lastFailureMillis.isPresent() && lastFailureMillis.getAsLong() >= monotonicMillis;
   }
 
@@ -240,72 +253,53 @@ final class SegmentLog {
    * Calls {@code onDurable} once the record is synced, or never if the disk fails or is too slow.
    * It waits up to {@code lingerNanos} for other records that can share its sync.
    */
-  void write(DiskRecord record, long lingerNanos, Runnable onDurable) {
+  synchronized void write(DiskRecord record, long lingerNanos, Runnable onDurable) {
     if (contains(ChunkKey.of(record))) {
-      onDurable.run();
+      writer.execute(onDurable);
     } else {
       append(record, lingerNanos, onDurable);
     }
   }
 
   /** As {@link #write}, but a record that is stored already moves to the current segment. */
-  void append(DiskRecord record, long lingerNanos, Runnable onDurable) {
+  synchronized void append(DiskRecord record, long lingerNanos, Runnable onDurable) {
     Write pending = writes.get(ChunkKey.of(record));
     if (pending != null) {
       pending.onDurable().add(onDurable);
     } else if (queuedBytes < maxQueuedBytes) {
-      writes.put(ChunkKey.of(record), new Write(record, new ArrayList<>(List.of(onDurable))));
+      Write write = new Write(record, new ArrayList<>(List.of(onDurable)));
+      writes.put(ChunkKey.of(record), write);
+      nextBatch.add(write);
       queuedBytes += record.getSize();
-      long endNanos = environment.clock().getMonotonicNanos() + lingerNanos;
-      boolean isEarliest = dueNanos.isEmpty() || endNanos - dueNanos.getAsLong() < 0;
-      if (isEarliest) {
-        dueNanos = OptionalLong.of(endNanos);
-      }
-      if (!isWriting && writes.size() >= fullBatchSize) {
-        startWriting();
-      } else if (!isWriting && isEarliest) {
-        startLingerTimer(lingerNanos);
-      }
+      scheduleBatch(nextBatch.size() >= fullBatchSize ? 0 : lingerNanos);
     }
   }
 
-  private void startLingerTimer(long delayNanos) {
-    cancelLingerTimer();
-    lingerTimer = environment.mainLoop().schedule(delayNanos, this::startWriting);
-  }
-
-  private void cancelLingerTimer() {
-    if (lingerTimer != null) {
-      lingerTimer.cancel();
-      lingerTimer = null;
+  /** Has {@link #nextBatch} written after {@code delayNanos}, unless it is due earlier. */
+  private void scheduleBatch(long delayNanos) {
+    long endNanos = environment.clock().getMonotonicNanos() + delayNanos;
+    if (nextBatch.size() == 1 || endNanos - dueNanos < 0) {
+      dueNanos = endNanos;
+      batchTimer.cancel();
+      batchTimer = writer.scheduleBlocking(delayNanos, this::writeBatch);
     }
   }
 
-  /** Continues with the records that have arrived during a sync. */
-  private void resumeWriting() {
-    isWriting = false;
-    if (dueNanos.isPresent()) {
-      long delayNanos = dueNanos.getAsLong() - environment.clock().getMonotonicNanos();
-      if (delayNanos <= 0 || writes.size() >= fullBatchSize) {
-        startWriting();
-      } else {
-        startLingerTimer(delayNanos);
-      }
+  /** Runs on the writer. */
+  private void writeBatch() {
+    List<Write> batch;
+    List<Location> locations = new ArrayList<>();
+    synchronized (this) {
+      batchTimer.cancel();
+      batch = List.copyOf(nextBatch);
+      nextBatch.clear();
+      batch.forEach(write -> locations.add(allocate(write.record())));
     }
-  }
-
-  private void startWriting() {
-    cancelLingerTimer();
-    dueNanos = OptionalLong.empty();
-    isWriting = true;
-    List<Write> batch = List.copyOf(writes.values());
-    List<Location> locations = new ArrayList<>(batch.size());
-    batch.forEach(write -> locations.add(allocate(write.record())));
-    writer.execute(
-        () -> {
-          boolean isDurable = writeAndSync(batch, locations);
-          environment.mainLoop().execute(() -> finishWriting(batch, locations, isDurable));
-        });
+    boolean isDurable = writeAndSync(batch, locations);
+    finishWriting(batch, locations, isDurable);
+    if (isDurable) {
+      batch.forEach(write -> write.onDurable().forEach(Runnable::run));
+    }
   }
 
   private Location allocate(DiskRecord record) {
@@ -324,7 +318,7 @@ final class SegmentLog {
   }
 
   /** Returns a segment whose file does not exist yet. */
-  Segment createSegment() {
+  synchronized Segment createSegment() {
     return new Segment(environment.chunkDisk(), formatSegmentName(kind, nextSegmentNumber++));
   }
 
@@ -360,7 +354,7 @@ final class SegmentLog {
     return segment.getWriterFile();
   }
 
-  private void finishWriting(List<Write> batch, List<Location> locations, boolean isDurable) {
+  private synchronized void finishWriting(List<Write> batch, List<Location> locations, boolean isDurable) {
     for (int position = 0; position < batch.size(); position++) {
       DiskRecord record = batch.get(position).record();
       Location location = locations.get(position);
@@ -378,10 +372,6 @@ final class SegmentLog {
       closeCurrent();
       lastFailureMillis = OptionalLong.of(environment.clock().getMonotonicMillis());
     }
-    resumeWriting();
-    if (isDurable) {
-      batch.forEach(write -> write.onDurable().forEach(Runnable::run));
-    }
   }
 
   /** Gives {@code callback} the chunk, or nothing if no copy here can be read now. */
@@ -391,24 +381,26 @@ final class SegmentLog {
 
   private void readNextCopy(
       ChunkKey key, List<Location> triedCopies, Consumer<Optional<DiskRecord>> callback) {
-    Location location =
-        getCopies(key).stream()
-            .filter(copy -> !triedCopies.contains(copy))
-            .findFirst()
-            .orElse(null);
+    Optional<DiskRecord> unsynced;
+    Location location;
+    synchronized (this) {
+      unsynced = Optional.ofNullable(writes.get(key)).map(Write::record);
+      location =
+          getCopies(key).stream()
+              .filter(copy -> !triedCopies.contains(copy))
+              .findFirst()
+              .orElse(null);
+    }
     if (location == null) {
       // A chunk that waits for a slow disk is served from memory.
-      callback.accept(Optional.ofNullable(writes.get(key)).map(Write::record));
+      callback.accept(unsynced);
       return;
     }
     triedCopies.add(location);
     runOnReader(
         () -> readCopy(key, location),
         outcome -> {
-          // The copy may have been released, and its segment overwritten, during the read.
-          if (getCopies(key).contains(location)) {
-            recordOutcome(key, location, outcome);
-          }
+          recordOutcome(key, location, outcome);
           if (outcome.record().isPresent()) {
             callback.accept(outcome.record());
           } else {
@@ -429,7 +421,11 @@ final class SegmentLog {
     }
   }
 
-  private void recordOutcome(ChunkKey key, Location location, ReadOutcome outcome) {
+  private synchronized void recordOutcome(ChunkKey key, Location location, ReadOutcome outcome) {
+    if (!getCopies(key).contains(location)) {
+      // The copy was released during the read, and its segment may have been overwritten.
+      return;
+    }
     if (outcome.record().isPresent()) {
       retainOnly(key, location);
     } else if (!Objects.equals(isLoggedByUnusableCopy.put(location, true), true)) {
@@ -466,27 +462,31 @@ final class SegmentLog {
             });
   }
 
-  boolean isBeingWritten(ChunkKey key) {
+  synchronized boolean isBeingWritten(ChunkKey key) {
     return writes.containsKey(key);
   }
 
   /** {@code listener} receives the id of each chunk when a read of a copy first fails. */
-  void setDamageListener(LongConsumer listener) {
+  synchronized void setDamageListener(LongConsumer listener) {
     damageListener = listener;
   }
 
-  /** Returns a position among the stored chunks. Its visitor needs only the keys. */
-  CursorMap<ChunkKey, ?>.Cursor openCursor() {
-    return index.openCursor();
+  synchronized KeyScan openScan() {
+    var cursor = index.openCursor();
+    return (maxCount, visitor) -> {
+      synchronized (this) {
+        return cursor.advance(maxCount, (key, _) -> visitor.accept(key));
+      }
+    };
   }
 
   /** Returns the size of all the chunk's copies. */
-  long getStoredBytes(ChunkKey key) {
+  synchronized long getStoredBytes(ChunkKey key) {
     return getCopies(key).stream().mapToLong(Location::size).sum();
   }
 
   /** Returns whether over a third of the closed segment that holds a chunk is garbage. */
-  boolean isInSparseSegment(ChunkKey key) {
+  synchronized boolean isInSparseSegment(ChunkKey key) {
     return getCopies(key).stream().anyMatch(copy -> isSparse(copy.segment()));
   }
 
@@ -495,11 +495,11 @@ final class SegmentLog {
   }
 
   void removeIf(LongPredicate isGarbage) {
-    var _ = openCursor().advance(Integer.MAX_VALUE, (key, _) -> removeIfGarbage(key, isGarbage));
+    var _ = openScan().advance(Integer.MAX_VALUE, key -> removeIfGarbage(key, isGarbage));
   }
 
   /** Returns whether the chunk is garbage, whose copies are then released. */
-  boolean removeIfGarbage(ChunkKey key, LongPredicate isGarbage) {
+  synchronized boolean removeIfGarbage(ChunkKey key, LongPredicate isGarbage) {
     if (!isGarbage.test(key.chunkId())) {
       return false;
     }
@@ -528,7 +528,7 @@ final class SegmentLog {
   }
 
   /** Keeps an empty segment as a spare if it has its full size, and otherwise deletes it. */
-  void recycle(Segment segment) {
+  synchronized void recycle(Segment segment) {
     if (spareSegments.size() < MAX_SPARE_SEGMENTS
         && segment.fileBytes >= segmentBytes
         && !segment.hasFailed) {
@@ -539,7 +539,7 @@ final class SegmentLog {
   }
 
   /** Returns the space of all empty segments to the file system. */
-  void deleteEmptySegments() {
+  synchronized void deleteEmptySegments() {
     if (current != null && current.liveBytes == 0) {
       closeCurrent();
     }

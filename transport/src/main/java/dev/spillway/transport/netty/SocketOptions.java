@@ -9,7 +9,10 @@ import io.netty.channel.epoll.EpollSocketChannelConfig;
 /** The socket options of internal connections. */
 final class SocketOptions {
   private static final int MAX_READ_BYTES = 256 << 10;
-  private static final int MAX_READS_PER_TURN = 4;
+
+  /** A disk writer must read all that has arrived during its last sync before it starts the next. */
+  private static final int MAX_READS_PER_TURN = 16;
+
   private static final ReadBufferAllocator READ_BUFFERS =
       new ReadBufferAllocator(MAX_READ_BYTES, MAX_READS_PER_TURN);
   private static final WriteBufferWaterMark WATER_MARK =

@@ -93,7 +93,7 @@ class NettyTransportTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SEQUENCER", "PROPOSALS", "CHUNKS"})
+  @EnumSource(names = {"SEQUENCER", "PROPOSALS", "CHUNKS", "INPUT_COPIES", "INPUT_RECEIPTS"})
   void sendsWhileBothLoopsAreBlocked(PeerChannel channel) throws Exception {
     TestNode sender = new TestNode(0, findFreeAddress());
     TestNode receiver = new TestNode(1, findFreeAddress());
@@ -101,7 +101,7 @@ class NettyTransportTest {
     sender.network.send(1, channel, encodeText("connect"));
     receiver.messages.take();
     List<Scheduler> loops = List.of(sender.transport.getMainLoop(), sender.secondLoop);
-    int sendingIndex = channel == PeerChannel.SEQUENCER ? 1 : 0;
+    int sendingIndex = channel == PeerChannel.SEQUENCER || channel == PeerChannel.INPUT_RECEIPTS ? 1 : 0;
     CompletableFuture<Void> blocked = new CompletableFuture<>();
     CompletableFuture<Void> received = new CompletableFuture<>();
 
@@ -381,6 +381,10 @@ class NettyTransportTest {
       network.listen(PeerChannel.SEQUENCER, transport.getMainLoop(), this);
       network.listen(PeerChannel.CHUNKS, transport.getMainLoop(), this);
       network.listen(PeerChannel.RESULT_CHUNKS, transport.getMainLoop(), this);
+      network.listen(PeerChannel.INPUT_COPIES, secondLoop, this);
+      network.listen(PeerChannel.RESULT_COPIES, secondLoop, this);
+      network.listen(PeerChannel.INPUT_RECEIPTS, transport.getMainLoop(), this);
+      network.listen(PeerChannel.RESULT_RECEIPTS, transport.getMainLoop(), this);
       network.listen(PeerChannel.BACKUP, transport.getMainLoop(), this);
       network.listen(PeerChannel.EXCHANGE, thread, this);
       transport.bind(
@@ -393,7 +397,7 @@ class NettyTransportTest {
 
     static String getThreadName(PeerChannel channel) {
       return switch (channel) {
-        case CONSENSUS, PROPOSALS -> "second-loop";
+        case CONSENSUS, PROPOSALS, INPUT_COPIES, RESULT_COPIES -> "second-loop";
         case EXCHANGE -> "plain";
         default -> "main-loop";
       };

@@ -1,5 +1,6 @@
 package dev.spillway.simulator.environment;
 
+import java.util.List;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
@@ -78,6 +79,12 @@ public final class SimulatedNetwork {
   /** Delays what {@code nodeId} sends on {@code channel} by {@code nanos} more. */
   public void setChannelDelayNanos(int nodeId, PeerChannel channel, long nanos) {
     Objects.requireNonNull(endpoints.get(nodeId)).extraDelayNanos.put(channel, nanos);
+  }
+
+  /** As {@link #setChannelDelayNanos}, for input chunks and the answers about them. */
+  public void setInputDelayNanos(int nodeId, long nanos) {
+    List.of(PeerChannel.CHUNKS, PeerChannel.INPUT_COPIES, PeerChannel.INPUT_RECEIPTS)
+        .forEach(channel -> setChannelDelayNanos(nodeId, channel, nanos));
   }
 
   public void healPartitions() {

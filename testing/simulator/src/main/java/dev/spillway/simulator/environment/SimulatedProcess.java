@@ -1,5 +1,6 @@
 package dev.spillway.simulator.environment;
 
+import dev.spillway.transport.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -48,6 +49,12 @@ public final class SimulatedProcess {
   /** As {@link #createScheduler}, for a thread whose tasks also wait for the host's disk. */
   public SimulatedScheduler createDiskScheduler(DelayDistribution taskDelay) {
     return addScheduler(() -> taskDelay.sampleNanos(random) + host.getDiskDelayNanos());
+  }
+
+  /** As {@link #createScheduler}, for a thread of which only the blocking tasks wait for the disk. */
+  public Scheduler createWriterLoop(DelayDistribution taskDelay, DelayDistribution diskDelay) {
+    SimulatedScheduler loop = createScheduler(taskDelay);
+    return new SimulatedWriterLoop(loop, () -> diskDelay.sampleNanos(random) + host.getDiskDelayNanos());
   }
 
   public Host getHost() {

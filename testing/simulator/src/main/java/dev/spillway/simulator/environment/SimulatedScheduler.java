@@ -86,6 +86,12 @@ public final class SimulatedScheduler implements Scheduler {
     time.schedule(nanos, this::scheduleNextTask);
   }
 
+  /** Blocks the thread for {@code nanos}, and then runs {@code task} before any other. */
+  void runAfterStall(long nanos, Runnable task) {
+    readyTasks.addFirst(task);
+    stall(nanos);
+  }
+
   /**
    * Charges each later task's CPU time to {@code nextMeter}, or none if that is null. A task has
    * its effects when it starts, and then blocks the thread.

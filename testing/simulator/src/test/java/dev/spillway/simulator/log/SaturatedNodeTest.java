@@ -42,8 +42,8 @@ class SaturatedNodeTest {
         double utilization = computeLoad(run.getMembership(), nodeId) / CAPACITIES[nodeId];
         queueMillis[nodeId] =
             Math.clamp(queueMillis[nodeId] + (utilization - 1) * STEP_MILLIS, 0, MAX_QUEUE_MILLIS);
-        run.cluster.network.setChannelDelayNanos(
-            nodeId, PeerChannel.CHUNKS, TimeUnit.MILLISECONDS.toNanos((long) queueMillis[nodeId]));
+        run.cluster.network.setInputDelayNanos(
+            nodeId, TimeUnit.MILLISECONDS.toNanos((long) queueMillis[nodeId]));
         acceptedShare += inputShare / Math.max(1, utilization) / STEP_COUNT;
       }
       run.cluster.runForMillis(STEP_MILLIS);

@@ -170,7 +170,7 @@ class SlowNodeTest {
     run.cluster.logs.keySet().forEach(nodeId -> run.appendRepeatedly(nodeId, 1));
     run.cluster.runForMillis(1_000);
 
-    run.cluster.network.setChannelDelayNanos(run.victimId, PeerChannel.CHUNKS, 2 * DELAY_NANOS);
+    run.cluster.network.setInputDelayNanos(run.victimId, 2 * DELAY_NANOS);
 
     assertThat(run.measureMillisUntil(() -> !run.hasVictimAllWork())).isLessThan(500);
     assertThat(run.getVictim().rampStep()).isEqualTo(Member.ALL_PARTITIONS_STEP);

@@ -85,8 +85,8 @@ class SlowReplicaTest {
   @Test
   void writesSkipAReplicaThatSlowsDownGradually() {
     for (int delayMicros = 0; delayMicros < 60_000; delayMicros += 200) {
-      cluster.network.setChannelDelayNanos(
-          getLog(1).getNodeId(), PeerChannel.CHUNKS, TimeUnit.MICROSECONDS.toNanos(delayMicros));
+      cluster.network.setInputDelayNanos(
+          getLog(1).getNodeId(), TimeUnit.MICROSECONDS.toNanos(delayMicros));
 
       assertThat(measureMillis(this::startAppend)).isLessThan(35);
     }
@@ -97,9 +97,8 @@ class SlowReplicaTest {
   void writesGoPastTwoSuccessorsThatSlowDownTogether() {
     for (int delayMillis = 0; delayMillis < 400; delayMillis++) {
       for (int distance = 1; distance <= 2; distance++) {
-        cluster.network.setChannelDelayNanos(
+        cluster.network.setInputDelayNanos(
             getLog(distance).getNodeId(),
-            PeerChannel.CHUNKS,
             TimeUnit.MILLISECONDS.toNanos(delayMillis));
       }
       var _ = startAppend();
