@@ -104,7 +104,8 @@ record ClusterLayout(
 
   /**
    * A node on CPUs of its own keeps their caches, and its compiler yields them to its event loops;
-   * see journal/node-jvm-options.md. An added node stands for a rented machine, so it may use the workers' CPUs.
+   * see journal/node-jvm-options.md. An added node stands for a rented machine, so it may use the
+   * workers' CPUs.
    */
   CpuList getCpus(int nodeId) {
     return nodeId < nodeCount ? nodeCpus.getShare(nodeId, nodeCount) : workerCpus;

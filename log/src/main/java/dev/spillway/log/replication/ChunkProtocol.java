@@ -1,11 +1,10 @@
 package dev.spillway.log.replication;
 
-import dev.spillway.log.config.LogEnvironment;
-import java.util.function.Consumer;
 import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.state.command.ProposalKind;
@@ -18,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Serves this node's store to its peers, and sends requests to theirs. Results have channels of
@@ -95,7 +95,8 @@ public final class ChunkProtocol implements PeerListener {
       store.write(chunk, monitor.getMeanNanos() / 2, () -> onStored(localId, chunk.getKey()));
     } else {
       long chunkId = chunk.getKey();
-      PeerChannel channel = isResult(chunkId) ? PeerChannel.RESULT_COPIES : PeerChannel.INPUT_COPIES;
+      PeerChannel channel =
+          isResult(chunkId) ? PeerChannel.RESULT_COPIES : PeerChannel.INPUT_COPIES;
       network.send(nodeId, channel, begin(STORE, chunkId).toBuffer(), chunk.bytes());
     }
   }
@@ -161,7 +162,8 @@ public final class ChunkProtocol implements PeerListener {
     long chunkId = chunk.getKey();
     PeerChannel channel =
         isResult(chunkId) ? PeerChannel.RESULT_RECEIPTS : PeerChannel.INPUT_RECEIPTS;
-    store.writeReplica(chunk, () -> network.send(senderId, channel, begin(STORED, chunkId).toBuffer()));
+    store.writeReplica(
+        chunk, () -> network.send(senderId, channel, begin(STORED, chunkId).toBuffer()));
   }
 
   private void onStored(int nodeId, long chunkId) {

@@ -4,7 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The newest chunks, up to a total size. A chunk leaves with its last expected read. Thread-safe. */
+/**
+ * The newest chunks, up to a total size. A chunk leaves with its last expected read. Thread-safe.
+ */
 final class ChunkCache {
   private record Entry(DiskRecord chunk, int remainingReadCount) {}
 

@@ -1,13 +1,12 @@
 package dev.spillway.log.storage;
 
-import java.util.concurrent.Executor;
-import dev.spillway.log.state.collection.CursorMap;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 
 /**
@@ -84,8 +83,7 @@ final class SegmentCleaner {
   void step(LongPredicate isGarbage, LongPredicate isCommitted) {
     uncommittedKeys.removeIf(
         key -> isCommitted.test(key.chunkId()) || log.removeIfGarbage(key, isGarbage));
-    var _ =
-        garbageScan.advance(SCAN_CHUNKS_PER_STEP, key -> log.removeIfGarbage(key, isGarbage));
+    var _ = garbageScan.advance(SCAN_CHUNKS_PER_STEP, key -> log.removeIfGarbage(key, isGarbage));
     if (keys.isEmpty()) {
       var _ =
           sparseScan.advance(

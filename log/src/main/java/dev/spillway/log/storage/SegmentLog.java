@@ -1,23 +1,21 @@
 package dev.spillway.log.storage;
 
-import dev.spillway.transport.Scheduler;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.collection.CursorMap;
 import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.state.command.ProposalKind;
 import dev.spillway.transport.Cancellable;
 import dev.spillway.transport.DiskFile;
+import dev.spillway.transport.Scheduler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -155,7 +153,8 @@ final class SegmentLog {
     return unverifiedKeys;
   }
 
-  private synchronized List<ChunkKey> indexSegment(Segment segment, RecordScan scan, long rescanNanos) {
+  private synchronized List<ChunkKey> indexSegment(
+      Segment segment, RecordScan scan, long rescanNanos) {
     List<ChunkKey> unverifiedKeys = new ArrayList<>();
     for (RecordScan.Entry entry : scan.getEntries()) {
       Location location = new Location(segment, entry.position(), entry.size());
@@ -354,7 +353,8 @@ final class SegmentLog {
     return segment.getWriterFile();
   }
 
-  private synchronized void finishWriting(List<Write> batch, List<Location> locations, boolean isDurable) {
+  private synchronized void finishWriting(
+      List<Write> batch, List<Location> locations, boolean isDurable) {
     for (int position = 0; position < batch.size(); position++) {
       DiskRecord record = batch.get(position).record();
       Location location = locations.get(position);

@@ -47,6 +47,8 @@ class LongWindowTest implements Checker {
   @Test
   void stepsMoveOnlyToNodesThatHaveTheStateWhenOwnersFailInTurn() {
     Simulation simulation = createSimulation(1, DataflowConfig.DEFAULT, 12_000);
+    // Each node must be back, with its state, before the next one fails.
+    simulation.getCluster().limitRestartMillis(1000);
     for (int index = 0; index < 3; index++) {
       int nodeIndex = index;
       int millis = 4000 + 3000 * index;

@@ -10,7 +10,9 @@ import io.netty.channel.epoll.EpollSocketChannelConfig;
 final class SocketOptions {
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  /** A disk writer must read all that has arrived during its last sync before it starts the next. */
+  /**
+   * A disk writer must read all that has arrived during its last sync before it starts the next.
+   */
   private static final int MAX_READS_PER_TURN = 16;
 
   private static final ReadBufferAllocator READ_BUFFERS =

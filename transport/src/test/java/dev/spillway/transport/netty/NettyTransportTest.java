@@ -101,7 +101,8 @@ class NettyTransportTest {
     sender.network.send(1, channel, encodeText("connect"));
     receiver.messages.take();
     List<Scheduler> loops = List.of(sender.transport.getMainLoop(), sender.secondLoop);
-    int sendingIndex = channel == PeerChannel.SEQUENCER || channel == PeerChannel.INPUT_RECEIPTS ? 1 : 0;
+    int sendingIndex =
+        channel == PeerChannel.SEQUENCER || channel == PeerChannel.INPUT_RECEIPTS ? 1 : 0;
     CompletableFuture<Void> blocked = new CompletableFuture<>();
     CompletableFuture<Void> received = new CompletableFuture<>();
 

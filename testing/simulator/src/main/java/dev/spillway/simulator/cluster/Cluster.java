@@ -31,6 +31,7 @@ public final class Cluster {
   private final Map<Integer, Address> seeds = new TreeMap<>();
   private final List<Machine> machines = new ArrayList<>();
   private int nextNodeId;
+  private int restartLimitMillis = Integer.MAX_VALUE;
 
   public Cluster(World world) {
     this.world = world;
@@ -161,9 +162,15 @@ public final class Cluster {
     node.start();
   }
 
+  /** Restarts each node within {@code millis} of its exit, instead of up to 15 s. */
+  public void limitRestartMillis(int millis) {
+    restartLimitMillis = millis;
+  }
+
   /** A few outages last long enough for the node's replicas and vote to be replaced. */
   private int pickMaxRestartMillis() {
-    return world.random().nextInt(30) == 0 ? 15_000 : world.pick(List.of(50, 1000, 4000));
+    int millis = world.random().nextInt(30) == 0 ? 15_000 : world.pick(List.of(50, 1000, 4000));
+    return Math.min(millis, restartLimitMillis);
   }
 
   private LogConfig createConfig(Machine machine) {

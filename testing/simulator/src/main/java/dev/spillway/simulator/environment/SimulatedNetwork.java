@@ -1,6 +1,5 @@
 package dev.spillway.simulator.environment;
 
-import java.util.List;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.PeerChannel;
 import dev.spillway.transport.PeerListener;
@@ -11,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;

@@ -51,10 +51,13 @@ public final class SimulatedProcess {
     return addScheduler(() -> taskDelay.sampleNanos(random) + host.getDiskDelayNanos());
   }
 
-  /** As {@link #createScheduler}, for a thread of which only the blocking tasks wait for the disk. */
+  /**
+   * As {@link #createScheduler}, for a thread of which only the blocking tasks wait for the disk.
+   */
   public Scheduler createWriterLoop(DelayDistribution taskDelay, DelayDistribution diskDelay) {
     SimulatedScheduler loop = createScheduler(taskDelay);
-    return new SimulatedWriterLoop(loop, () -> diskDelay.sampleNanos(random) + host.getDiskDelayNanos());
+    return new SimulatedWriterLoop(
+        loop, () -> diskDelay.sampleNanos(random) + host.getDiskDelayNanos());
   }
 
   public Host getHost() {

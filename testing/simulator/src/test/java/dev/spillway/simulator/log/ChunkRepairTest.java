@@ -260,8 +260,14 @@ class ChunkRepairTest {
       cluster.start(nodeId);
     }
     cluster.waitUntil(() -> hasUnavailableCount(cluster, chunkCount));
-    cluster.waitUntil(() -> cluster.logs.values().stream().allMatch(ReplicatedLog::isServing));
+    // The next failure must not meet a group that is still replacing a voter.
+    cluster.waitUntil(
+        () -> cluster.logs.values().stream().allMatch(ChunkRepairTest::lacksOnlyReplicas));
     return cluster;
+  }
+
+  private static boolean lacksOnlyReplicas(ReplicatedLog log) {
+    return log.getUnreadyReason().map(reason -> reason.contains("missing replicas")).orElse(true);
   }
 
   private static boolean hasUnavailableCount(LogCluster cluster, int chunkCount) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.membership.Membership;
-import dev.spillway.transport.PeerChannel;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.command.Member;
-import dev.spillway.transport.PeerChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;

@@ -7,7 +7,6 @@ import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.simulator.environment.NetworkConditions;
-import dev.spillway.transport.PeerChannel;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -98,8 +97,7 @@ class SlowReplicaTest {
     for (int delayMillis = 0; delayMillis < 400; delayMillis++) {
       for (int distance = 1; distance <= 2; distance++) {
         cluster.network.setInputDelayNanos(
-            getLog(distance).getNodeId(),
-            TimeUnit.MILLISECONDS.toNanos(delayMillis));
+            getLog(distance).getNodeId(), TimeUnit.MILLISECONDS.toNanos(delayMillis));
       }
       var _ = startAppend();
       cluster.runForMillis(10);
