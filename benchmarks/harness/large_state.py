@@ -159,7 +159,7 @@ def read_windows(response):
             fields[name] = value.strip()
             continue
         received_seconds = time.time()
-        if "id" in fields and "event" not in fields:
+        if "data" in fields and "event" not in fields:
             data = json.loads(fields["data"])
             start, end = parse_time(data["window_start"]), parse_time(data["window_end"])
             yield fields["id"], Window(start, end, 1000 * (received_seconds - end), data["rows"])
