@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Speculator {
   /** A chunk that is sealed earlier than this before the end commits in time for idle executors. */
-  private static final long MIN_LEAD_MILLIS = 70;
+  static final long MIN_LEAD_MILLIS = 70;
 
   /**
    * When speculation begins, earlier chunks still commit, so the executors get twice the input for
@@ -53,7 +53,7 @@ final class Speculator {
     List<ViewDefinition> views = slice.plan().views();
     if (remainingMillis <= 0
         || views.stream().noneMatch(view -> isDue(view.window(), slice, remainingMillis))
-        || views.stream().anyMatch(Speculator::readsCommitPosition)) {
+        || !canSpeculate(slice.plan())) {
       return;
     }
     List<InputBatch> tableBatches = new ArrayList<>();
@@ -100,6 +100,11 @@ final class Speculator {
         iterator.remove();
       }
     }
+  }
+
+  /** Returns whether the partials of {@code plan} can be computed before their input commits. */
+  static boolean canSpeculate(TablePlan plan) {
+    return plan.views().stream().noneMatch(Speculator::readsCommitPosition);
   }
 
   private static boolean isDue(Window window, Slice slice, long remainingMillis) {

@@ -165,10 +165,21 @@ final class UnitJob implements JobListener {
         addChunk(chunk);
       }
     }
-    if (unflushedRecordCount > flushRecordCount) {
+    if (unflushedRecordCount > flushRecordCount || isWindowEndNear()) {
       unflushedRecordCount = 0;
       job.flush();
     }
+  }
+
+  /**
+   * Without speculation, input that waits to fill a task would still be waiting when the window
+   * ends. No subscriber waits for the windows of a keyed table.
+   */
+  private boolean isWindowEndNear() {
+    return endsWindow
+        && slice.endMillis() - context.getState().getTimeMillis() <= Speculator.MIN_LEAD_MILLIS
+        && !scan.plan().table().isKeyed()
+        && !Speculator.canSpeculate(slice.plan());
   }
 
   /** Starts the input that waits to fill a task. */

@@ -78,7 +78,14 @@ final class ValuePage extends ValueSet {
 
   @Override
   public long countAtMost(long key) {
+    // The usual percentiles are near an end, so the shorter side has few cache lines.
     long count = 0;
+    if (size > 0 && keys[size / 2] <= key) {
+      for (int index = size - 1; keys[index] > key; index--) {
+        count += counts[index];
+      }
+      return totalCount - count;
+    }
     for (int index = 0; index < size && keys[index] <= key; index++) {
       count += counts[index];
     }
