@@ -171,15 +171,20 @@ class _Injection:
         """Terminates each node once the previous one is ready again."""
         sleep_until(self.epoch_seconds)
         for index in range(self.cluster.node_count):
-            _send_signal(self.cluster.list_node_pids(index), signal.SIGTERM)
-            for is_ready in (False, True):
-                deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
-                while self.cluster.is_ready(index) != is_ready:
-                    if time.monotonic() > deadline:
-                        raise SystemExit(f"node {index} did not restart in {RESTART_TIMEOUT_SECONDS} s")
-                    time.sleep(POLL_SECONDS)
+            restart_node(self.cluster, index)
             sleep_until(math.ceil(time.time() + 1) - LEAD_SECONDS)
         print(f"the rolling restart took {time.time() - self.epoch_seconds:.0f} s", file=sys.stderr)
+
+
+def restart_node(cluster, index):
+    """Terminates a node, and waits until it is ready again."""
+    _send_signal(cluster.list_node_pids(index), signal.SIGTERM)
+    for is_ready in (False, True):
+        deadline = time.monotonic() + RESTART_TIMEOUT_SECONDS
+        while cluster.is_ready(index) != is_ready:
+            if time.monotonic() > deadline:
+                raise SystemExit(f"node {index} did not restart in {RESTART_TIMEOUT_SECONDS} s")
+            time.sleep(POLL_SECONDS)
 
 
 def pause_processes(pids, seconds):

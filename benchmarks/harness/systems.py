@@ -127,8 +127,15 @@ class SpillwayCluster:
         command = ["taskset", "-c", format_cpu_list(cpus), SPILLWAY, "launcher", "--max-workers", WORKERS_PER_CPU * len(cpus)]
         command += ["--config", self.directory / "data/cluster.properties", f"--set=node.zone=zone-{zone_index}"]
         command += [f"--set=workers.cache-dir={self.directory}/data/cache-zone-{zone_index}"]
-        with (self.directory / f"launcher-zone-{zone_index}.log").open("w") as log:
+        with (self.directory / f"launcher-zone-{zone_index}.log").open("a") as log:
             return subprocess.Popen(map(str, command), stdout=log, stderr=subprocess.STDOUT)
+
+    def restart_launcher(self, index):
+        """`index` is that of `list_launcher_pids`. The supervisor restarts its own launcher."""
+        os.kill(self.list_launcher_pids()[index], signal.SIGTERM)
+        if index > 0:
+            self._zone_launchers[index - 1].wait()
+            self._zone_launchers[index - 1] = self._start_zone_launcher(index - 1)
 
     def disable_zone(self, zone_index):
         """Ends all restarts for the rest of the run, and returns the processes of a zone."""
