@@ -70,7 +70,7 @@ class Machine:
         settings += [f"kafka.port={self.get_port(KAFKA_PORT)}", f"http.port={self.get_port(HTTP_PORT)}"]
         settings += ["cluster.auto-init=false", "user.load.rights=produce,read,admin"]
         settings += [f"user.load.{kind}={self.derive_secret('client')}" for kind in ("password", "token")]
-        self._start_service(arguments, settings)
+        self._start_service(arguments, settings, options.node_java_options)
 
     def create_cluster(self):
         """Returns once the seeds have formed a cluster. Call this on one node."""
@@ -82,7 +82,7 @@ class Machine:
         cache_setting = f"workers.cache-dir={self.options.data_directory}/cache"
         self._start_service(["launcher"], [cache_setting, *START_DELAY_SETTINGS])
 
-    def _start_service(self, arguments, settings):
+    def _start_service(self, arguments, settings, java_options=""):
         secret_file = self.options.data_directory / "secret"
         secret_file.write_text(self.derive_secret("cluster"))
         settings = [f"cluster.secret-file={secret_file}", *settings, *self.options.set]
@@ -94,6 +94,7 @@ class Machine:
             service = subprocess.Popen(
                 ["bash", "-c", RESTART_LOOP, "service", *map(str, command)],
                 stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True,
+                env=os.environ | {"SPILLWAY_JAVA_OPTS": f"{os.environ.get('SPILLWAY_JAVA_OPTS', '')} {java_options}"},
             )
         self._pid_file.write_text(str(service.pid))
 

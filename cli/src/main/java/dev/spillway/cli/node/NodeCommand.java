@@ -106,6 +106,7 @@ public final class NodeCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.halt(error));
+    HeapPopulator.startThreads();
     parentWatch.start();
     CompilerPriority.lowerPriority();
     ClassArchive.buildInBackgroundIfRequested();
