@@ -48,6 +48,12 @@ public final class StateReplica {
 
   private static final long RETRY_DELAY_MILLIS = 500;
 
+  /**
+   * For this long after a fence, the nodes recompute the failed node's input and drain the backlog,
+   * so a load that no step waits for does not run. See journal/harder-target.md.
+   */
+  private static final long FAILOVER_MILLIS = 4000;
+
   private final NodeContext context;
   private final StateLog log;
   private final KeyGroups keyGroups;
@@ -170,6 +176,14 @@ public final class StateReplica {
     KeyGroupOwners owners = context.getState().getKeyGroupOwners();
     Member owner = owners.getOwner(window.getStages().getFirst(), getGroup(window));
     return owner.incarnation() == context.incarnation();
+  }
+
+  private boolean isFailoverRecent() {
+    return context.getMembership().getMembers().stream()
+        .anyMatch(
+            member ->
+                !member.isLive()
+                    && context.getState().getTimeMillis() - member.sinceMillis() < FAILOVER_MILLIS);
   }
 
   private int getGroup(StepWindow window) {
@@ -352,7 +366,9 @@ public final class StateReplica {
             // After a restart of all nodes, the standbys leave the cores and the disk to the
             // owners.
             return !target.isBlocked()
-                && (isLoaded || isAwaited() || !isAnyLoadAwaited.getAsBoolean());
+                && (isLoaded
+                    || isAwaited()
+                    || !(isAnyLoadAwaited.getAsBoolean() || isFailoverRecent()));
           }
 
           @Override
