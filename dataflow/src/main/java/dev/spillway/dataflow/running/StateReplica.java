@@ -49,8 +49,9 @@ public final class StateReplica {
   private static final long RETRY_DELAY_MILLIS = 500;
 
   /**
-   * For this long after a fence, the nodes recompute the failed node's input and drain the backlog,
-   * so a load that no step waits for does not run. See journal/harder-target.md.
+   * After a fence, the nodes recompute the failed node's input. A load that no step waits for
+   * pauses until the fence's step is published, and at most this long. See
+   * journal/harder-target.md.
    */
   private static final long FAILOVER_MILLIS = 4000;
 
@@ -183,6 +184,7 @@ public final class StateReplica {
         .anyMatch(
             member ->
                 !member.isLive()
+                    && log.getUnpublishedMillis() <= member.sinceMillis()
                     && context.getState().getTimeMillis() - member.sinceMillis() < FAILOVER_MILLIS);
   }
 
