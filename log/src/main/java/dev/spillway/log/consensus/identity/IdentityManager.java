@@ -342,9 +342,13 @@ public final class IdentityManager implements ClusterDiscovery.Participant {
     return contact.hasLeader() && network.getIdentity().isSuccessorOf(contact.getIdentity());
   }
 
-  /** Returns whether {@code contact} is a sole node that this one cannot join. */
+  /**
+   * Returns whether {@code contact} is a sole node that this one cannot join. A node that is still
+   * joining is not joinable either.
+   */
   private boolean isRefusedBy(Contact contact) {
     return contact.hasLeader()
+        && contact.announcement().hasJoined()
         && !contact.announcement().isJoinable()
         && (network.getIdentity().isNone() || !isForeign(contact))
         && !contact.announcement().isReceiverMember();
