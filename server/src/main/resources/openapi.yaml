@@ -817,6 +817,7 @@ components:
       properties:
         node: {type: integer, description: The node that answered.}
         serving: {type: boolean, description: "False if that node has lost the cluster, so that the rest is stale."}
+        unready_reason: {type: [string, "null"], description: Why /readyz fails on that node.}
         time: {$ref: "#/components/schemas/Time"}
         replicated_until:
           $ref: "#/components/schemas/Time"

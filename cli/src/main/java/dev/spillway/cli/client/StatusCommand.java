@@ -20,15 +20,34 @@ public final class StatusCommand extends ClientCommand {
       getOutput().println(status.toPrettyString());
       return;
     }
-    JsonNode leader = status.path("sequencer_leader");
-    getOutput()
-        .printf(
-            "plan %s (epoch %s), %s workers, sequencer leader %s, feature level %s%n",
-            status.path("plan").asText(),
-            status.path("plan_epoch"),
-            status.path("worker_count"),
-            leader.isNull() ? "unknown" : "node " + leader,
-            status.path("feature_level"));
+    if (!status.path("serving").asBoolean()) {
+      status = waitForServingNode(client, status);
+    }
+    printStatus(client, status);
+  }
+
+  /**
+   * The status of a node without contact to the cluster is stale, and can list dead nodes as live.
+   */
+  private JsonNode waitForServingNode(ApiClient client, JsonNode stale)
+      throws CommandException, InterruptedException {
+    printDiagnostic(
+        "node %s is not serving: %s; waiting for the cluster"
+            .formatted(
+                stale.path("node"),
+                stale.path("unready_reason").asText("it has no contact to a leader")));
+    try {
+      var _ = client.getJson("/v1/catalog");
+    } catch (CommandException e) {
+      getOutput()
+          .printf("last known to node %s, before it lost the cluster:%n", stale.path("node"));
+      printNodes(stale);
+      throw e;
+    }
+    return client.getJson("/v1/status");
+  }
+
+  private void printNodes(JsonNode status) {
     printTable(
         List.of(
             "NODE", "STATE", "VOTER", "WORKERS", "BACKLOG_MS", "HTTP", "KAFKA", "ZONE", "VERSION"),
@@ -43,6 +62,20 @@ public final class StatusCommand extends ClientCommand {
             "kafka_address",
             "zone",
             "version"));
+  }
+
+  private void printStatus(ApiClient client, JsonNode status)
+      throws CommandException, InterruptedException {
+    JsonNode leader = status.path("sequencer_leader");
+    getOutput()
+        .printf(
+            "plan %s (epoch %s), %s workers, sequencer leader %s, feature level %s%n",
+            status.path("plan").asText(),
+            status.path("plan_epoch"),
+            status.path("worker_count"),
+            leader.isNull() ? "unknown" : "node " + leader,
+            status.path("feature_level"));
+    printNodes(status);
     status
         .at("/placement/warnings")
         .forEach(warning -> getOutput().println("placement: " + warning.asText()));

@@ -117,6 +117,7 @@ public final class StatusApi {
         Json.createObject()
             .put("node", status.nodeId())
             .put("serving", cluster.isServing())
+            .put("unready_reason", node.getUnreadyReason().orElse(null))
             .put("time", Json.formatTime(status.timeMillis()))
             .put("replicated_until", Json.formatTime(status.replicatedUntilMillis()))
             .put(
