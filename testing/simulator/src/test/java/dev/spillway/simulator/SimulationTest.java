@@ -63,6 +63,11 @@ class SimulationTest {
   }
 
   @Test
+  void everyInvariantHoldsForUpdatingViews() {
+    runSeeds(Scenario.FIRST_UPDATING_VIEW_SEED, 2);
+  }
+
+  @Test
   void everyInvariantHoldsForEventTime() {
     runSeeds(Scenario.FIRST_EVENT_TIME_SEED, 6);
   }

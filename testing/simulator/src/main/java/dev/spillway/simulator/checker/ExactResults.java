@@ -5,6 +5,7 @@ import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.simulator.cluster.DerivedViews;
 import dev.spillway.simulator.cluster.EventTimeView;
+import dev.spillway.simulator.cluster.LongView;
 import dev.spillway.simulator.cluster.Schema;
 import dev.spillway.simulator.cluster.StreamViews;
 import dev.spillway.simulator.workload.Batch;
@@ -99,7 +100,8 @@ final class ExactResults implements Checker {
                   (partition, partitionRows) ->
                       checkOrder(window, partition, partitionRows, isCounted));
         }
-        List<String> expectedRows = computeExpectedRows(window, counted);
+        List<String> expectedRows =
+            computeExpectedRows(window, selectPublishedGroups(window, counted, isCounted));
         checkEqual(window, "row count", window.getRowCount(), (long) expectedRows.size());
         if (entry.getValue().size() < window.parts().size()
             && (isDropped(window) || isAfterInput(window))) {
@@ -122,6 +124,22 @@ final class ExactResults implements Checker {
           deadLetterCount,
           expectedCount);
     }
+  }
+
+  /** Returns the {@code events} of the groups with a row. An updating view omits unchanged ones. */
+  private List<Event> selectPublishedGroups(
+      PublishedWindows window, List<Event> events, Predicate<Event> isCounted) {
+    return LongView.find(window.outputName())
+        .filter(LongView::isUpdating)
+        .map(
+            view ->
+                view.selectChangedGroups(
+                    events,
+                    listEvents(Schema.TABLE_ID, window.startMillis(), window.getEndMillis())
+                        .stream()
+                        .filter(isCounted)
+                        .toList()))
+        .orElse(events);
   }
 
   private void checkDerivedWindow(PublishedWindows window, List<String> rows, boolean hasAllParts) {

@@ -1,9 +1,12 @@
 package dev.spillway.simulator.cluster;
 
+import dev.spillway.simulator.workload.Batch.Event;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +29,12 @@ public enum LongView {
   UNRELIABLE_SLIDING_BY_PRODUCT("HOP", 400, 1200, 0),
   UNRELIABLE_RUNNING_TOP_PRODUCTS("CUMULATE", 1000, 4000, 0),
   /** It is created during the run, inside a step. */
-  TEMPORARY_RUNNING("CUMULATE", 2000, 6000, 0);
+  TEMPORARY_RUNNING("CUMULATE", 2000, 6000, 0),
+  /** These have no window function, and publish the groups that changed in each second. */
+  UPDATING_BY_PRODUCT("", 1000, 1000, 0),
+  UPDATING_RUNNING_TOTALS("", 1000, 1000, 0),
+  UNRELIABLE_UPDATING_BY_PRODUCT("", 1000, 1000, 0),
+  TEMPORARY_UPDATING("", 1000, 1000, 0);
 
   static final int MIN_FREQUENT_COUNT = 2;
 
@@ -52,13 +60,35 @@ public enum LongView {
 
   /** Returns whether its state begins during a run, so that windows can start late. */
   public boolean canRestart() {
-    return this == RUNNING_TOTALS || this == TEMPORARY_RUNNING;
+    return Set.of(RUNNING_TOTALS, TEMPORARY_RUNNING, UPDATING_RUNNING_TOTALS, TEMPORARY_UPDATING)
+        .contains(this);
+  }
+
+  public boolean isUpdating() {
+    return function.isEmpty();
+  }
+
+  /**
+   * Returns those {@code events} whose group of this updating view has one of {@code stepEvents}.
+   */
+  public List<Event> selectChangedGroups(List<Event> events, List<Event> stepEvents) {
+    Function<Event, Integer> getKey =
+        event -> this == UPDATING_RUNNING_TOTALS ? 0 : event.product();
+    Set<Integer> changedKeys =
+        stepEvents.stream()
+            .filter(event -> !event.isMalformed())
+            .map(getKey)
+            .collect(Collectors.toSet());
+    return events.stream().filter(event -> changedKeys.contains(getKey.apply(event))).toList();
   }
 
   /** Returns the usual start of the window that ends at {@code endMillis}, if one does. */
   public Optional<Long> findWindowStart(long endMillis) {
     if ((endMillis - offsetMillis) % stepMillis != 0) {
       return Optional.empty();
+    }
+    if (isUpdating()) {
+      return Optional.of(0L);
     }
     long periodCount = (endMillis - 1 - offsetMillis) / sizeMillis;
     return Optional.of(
@@ -74,7 +104,12 @@ public enum LongView {
   /** Returns its statement, with {@code total} as the expression of the sum. */
   String createSql(String total) {
     String name = getName();
-    String keys = this == RUNNING_TOTALS ? "" : "product, ";
+    String keys = name.endsWith("running_totals") ? "" : "product, ";
+    String filter = Schema.hasFunction(name) ? "WHERE is_valid(amount)" : "";
+    if (isUpdating()) {
+      return "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT %sCOUNT(*) AS event_count, %s AS total FROM events %s%s;"
+          .formatted(name, keys, total, filter, keys.isEmpty() ? "" : " GROUP BY product");
+    }
     String rank = " QUALIFY ROW_NUMBER() OVER (PARTITION BY window_start, window_end";
     return """
         CREATE OR REPLACE VIEW %s AS SELECT %sCOUNT(*) AS event_count, %s AS total
@@ -89,7 +124,7 @@ public enum LongView {
             function.equals("TUMBLE") ? "" : formatInterval(stepMillis) + ", ",
             formatInterval(sizeMillis),
             formatInterval(offsetMillis),
-            Schema.hasFunction(name) ? "WHERE is_valid(amount)" : "",
+            filter,
             keys,
             switch (this) {
               case SLIDING_FREQUENT -> " HAVING COUNT(*) >= " + MIN_FREQUENT_COUNT;

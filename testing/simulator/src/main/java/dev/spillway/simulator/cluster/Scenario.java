@@ -63,6 +63,9 @@ public record Scenario(
    */
   public static final long FIRST_DERIVED_VIEW_SEED = 21_000_000_000_000L;
 
+  /** From this seed on, the schema has aggregations without a window. */
+  public static final long FIRST_UPDATING_VIEW_SEED = 30_000_000_000_000L;
+
   /** From this seed on, the schemas of the lower ones repeat with a {@link RollingUpgrade}. */
   public static final long FIRST_UPGRADE_SEED = 100_000_000_000_000L;
 
@@ -270,6 +273,9 @@ public record Scenario(
   private static Schema pickSchema(long seed) {
     if (seed >= FIRST_UPGRADE_SEED) {
       return pickSchema(seed % FIRST_UPGRADE_SEED);
+    }
+    if (seed >= FIRST_UPDATING_VIEW_SEED) {
+      return Schema.UPDATING_VIEWS;
     }
     if (seed >= FIRST_DERIVED_VIEW_SEED) {
       return seed % 4 == 3 ? Schema.DERIVED_EVENT_TIME : Schema.DERIVED_VIEWS;

@@ -254,6 +254,21 @@ public final class Schema {
                       LongView.UNRELIABLE_SLIDING_BY_PRODUCT,
                       LongView.UNRELIABLE_RUNNING_TOP_PRODUCTS)));
 
+  /**
+   * {@link #BASIC} and updating views. One keeps its state, one gets another aggregate, and one is
+   * added.
+   */
+  public static final Schema UPDATING_VIEWS =
+      new Schema(
+          SCRIPT
+              + CREATE_FUNCTION
+              + LongView.createScript(
+                  EnumSet.range(
+                      LongView.UPDATING_BY_PRODUCT, LongView.UNRELIABLE_UPDATING_BY_PRODUCT)),
+          LongView.UPDATING_BY_PRODUCT.createSql("SUM(amount) + 0 * COUNT(*)")
+              + LongView.UPDATING_RUNNING_TOTALS.createSql("SUM(amount) + 0 * SUM(DISTINCT amount)")
+              + LongView.createScript(EnumSet.of(LongView.TEMPORARY_UPDATING)));
+
   /** {@link #BASIC} and the {@link ValueViews}. */
   public static final Schema VALUE_AGGREGATES = new Schema(SCRIPT + ValueViews.SCRIPT);
 
