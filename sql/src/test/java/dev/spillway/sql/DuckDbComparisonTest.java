@@ -88,7 +88,7 @@ class DuckDbComparisonTest {
     Random random = new Random(new SplittableRandom(seed).split().nextLong());
     RandomEvents events = new RandomEvents(random, 1 + random.nextInt(150));
     execute(events.getDuckDbScript() + "; CREATE OR REPLACE TABLE all_events AS FROM events");
-    Sql query = RandomQuery.generate(random);
+    Sql query = generateQuery(seed, random);
     String sql = query.spillway().replace("$windows", LongWindowPipeline.generateWindows(random));
 
     var windows =
@@ -111,7 +111,7 @@ class DuckDbComparisonTest {
     Random random = new Random(new SplittableRandom(~seed).split().nextLong());
     RandomEvents events = new RandomEvents(random, 1 + random.nextInt(200));
     execute(events.getDuckDbScript() + "; CREATE OR REPLACE TABLE all_events AS FROM events");
-    Sql query = RandomQuery.generate(random);
+    Sql query = generateQuery(seed, random);
     int stepSeconds = 1 + random.nextInt(60);
     String sql =
         query
@@ -119,7 +119,8 @@ class DuckDbComparisonTest {
             .replace(
                 "$windows",
                 "TABLE(TUMBLE(TABLE events, DESCRIPTOR(event_time), INTERVAL '%d' SECOND))"
-                    .formatted(stepSeconds));
+                    .formatted(stepSeconds))
+            .replace("ORDER BY arrival", "ORDER BY event_time");
     Catalog catalog =
         Fixtures.applyScript(
             Fixtures.CATALOG,
@@ -300,6 +301,12 @@ class DuckDbComparisonTest {
       Random random = new Random(seed);
       assertSameRows(runView(sql, loadTwoTables(random), random), duckDbQuery, seed, sql);
     }
+  }
+
+  private static Sql generateQuery(long seed, Random random) {
+    return seed % 10 == 9
+        ? RandomQuery.generateDeduplication(random)
+        : RandomQuery.generate(random);
   }
 
   /** Fills DuckDB's tables events and orders, and returns their records by table id. */

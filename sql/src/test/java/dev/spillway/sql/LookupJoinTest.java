@@ -56,6 +56,29 @@ class LookupJoinTest {
             "{'k':2,'w':null,'tag':null,'twice':null,'unit':null,'length_':null,'title':null}");
   }
 
+  @Test
+  void materializedViewHasTheNestedColumnsOfAJoinedRow() {
+    String declaration =
+        "(k INT PRIMARY KEY NOT ENFORCED, size ROW<w INT>, times ARRAY<TIMESTAMP(3)>) WITH ('timestamp-unit' = 'milliseconds')";
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            "CREATE TABLE t "
+                + declaration
+                + "; CREATE MATERIALIZED VIEW v AS SELECT k, t.size, times, sku, items FROM events LEFT JOIN t FOR SYSTEM_TIME AS OF arrival USING (k), UNNEST(items)");
+    LocalTable table = new LocalTable(declaration).write("{'k':1,'size':{},'times':[1800000000]}");
+
+    assertThat(
+            runView(
+                catalog,
+                Map.of("t", table),
+                "{'k':1,'items':[{'sku':'a'}]}",
+                "{'k':2,'items':[null]}"))
+        .containsExactly(
+            "{'k':1,'size':{'w':null},'times':['1970-01-21T20:00:00Z'],'sku':'a','items':[{'sku':'a','quantity':null}]}",
+            "{'k':2,'size':null,'times':null,'sku':null,'items':[null]}");
+  }
+
   /** Only the first record passes. Each other one would fail in the key or in the WHERE. */
   @ParameterizedTest
   @ValueSource(

@@ -73,6 +73,12 @@ class UpdatingViewTest {
     assertThat(views.getLast().aggregates()).hasSize(7);
   }
 
+  @Test
+  void planSaysWhichGroupsAStepPublishes() {
+    assertThat(Fixtures.PLANNER.explain(CATALOG, "totals"))
+        .contains("MAX(arrival_time) is in the last step");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = "-->",

@@ -202,6 +202,20 @@ class WindowQueryTest extends EndpointFixture {
   }
 
   @Test
+  void tableAndNestedColumnGetARemedy() throws Exception {
+    assertThat(
+            sendPost(
+                    "/v1/sql",
+                    "CREATE TABLE carts (ids ARRAY<INT>); CREATE MATERIALIZED VIEW copies AS SELECT * FROM carts")
+                .statusCode())
+        .isEqualTo(200);
+
+    assertError(sendGet("/v1/views/carts/stream"), 404, "unknown_view", "SELECT * FROM carts");
+    assertError(
+        sendGet("/v1/views/copies/stream?key.ids=1"), 400, "invalid_request", "select its member");
+  }
+
+  @Test
   void rangeIsPagedAndStatesItsRetention() throws Exception {
     for (int i = 0; i < 6; i++) {
       node.results.publishWindow(i % 2 == 0 ? ROWS : List.of());

@@ -22,6 +22,7 @@ import dev.spillway.engine.stage.StageInput;
 import dev.spillway.sql.diagnostic.PlanningBudget;
 import dev.spillway.sql.diagnostic.SizeLimit;
 import dev.spillway.sql.expression.ExpressionPrinter;
+import dev.spillway.sql.function.Expressions;
 import dev.spillway.sql.query.WindowBinder;
 import java.util.BitSet;
 import java.util.List;
@@ -212,7 +213,14 @@ public final class PlanExplainer {
     }
     List<Lookup> selecting = Lookup.collect(view.listSelectionExpressions());
     selecting.forEach(this::addLookup);
-    addFilter(view.having());
+    List<Expression> terms = Expressions.getConjuncts(view.having());
+    if (view.window().isUnbounded()) {
+      addOperator(
+          "Filter",
+          printer.print(terms.getFirst().arguments().getFirst()) + " is in the last step");
+      terms = terms.subList(1, terms.size());
+    }
+    addFilter(Expressions.conjoin(terms));
     view.topK().ifPresent(this::addTopK);
     view.listLookups().stream()
         .filter(lookup -> !selecting.contains(lookup))

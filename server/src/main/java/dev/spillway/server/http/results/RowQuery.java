@@ -144,18 +144,26 @@ record RowQuery(
     return RowSelector.copyMatches(rows, new RowSelector(this).findMatches(rows), limit);
   }
 
+  /** Throws unless rows can be selected or sorted by {@code column}. */
   private static DataType getColumnType(ViewDefinition view, String column) {
-    return view.outputs().stream()
-        .filter(output -> output.name().equals(column))
-        .map(output -> output.expression().type())
-        .findFirst()
-        .orElseThrow(
-            () ->
-                ApiException.forInvalidRequest(
-                    "view %s has no column '%s'; its columns are %s"
-                        .formatted(
-                            view.name(),
-                            column,
-                            view.outputs().stream().map(output -> output.name()).toList())));
+    DataType type =
+        view.outputs().stream()
+            .filter(output -> output.name().equals(column))
+            .map(output -> output.expression().type())
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    ApiException.forInvalidRequest(
+                        "view %s has no column '%s'; its columns are %s"
+                            .formatted(
+                                view.name(),
+                                column,
+                                view.outputs().stream().map(output -> output.name()).toList())));
+    if (type.kind().isJsonText()) {
+      throw ApiException.forInvalidRequest(
+          "column '%s' is %s, so it cannot select or sort rows; select its member as a column of the view"
+              .formatted(column, type));
+    }
+    return type;
   }
 }
