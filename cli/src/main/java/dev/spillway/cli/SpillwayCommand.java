@@ -13,6 +13,7 @@ import dev.spillway.cli.client.SqlCommand;
 import dev.spillway.cli.client.StatusCommand;
 import dev.spillway.cli.client.TailCommand;
 import dev.spillway.cli.client.UpgradeCommand;
+import dev.spillway.cli.client.WaitCommand;
 import dev.spillway.cli.cluster.ClusterCommand;
 import dev.spillway.cli.cluster.RestoreCommand;
 import dev.spillway.cli.load.DemoCommand;
@@ -49,6 +50,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StandaloneWorkerCommand.class,
       AutoscaleCommand.class,
       DrainCommand.class,
+      WaitCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,

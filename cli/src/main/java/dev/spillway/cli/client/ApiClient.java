@@ -77,6 +77,20 @@ final class ApiClient implements AutoCloseable {
     hasConnected = true;
   }
 
+  void waitUntilReady() throws CommandException, InterruptedException {
+    sendAndIgnoreBody("/readyz", HttpRequest.newBuilder());
+  }
+
+  /** {@code request} must be idempotent. */
+  void sendAndIgnoreBody(String path, HttpRequest.Builder request)
+      throws CommandException, InterruptedException {
+    try {
+      send(path, request, Idempotency.IDEMPOTENT).close();
+    } catch (IOException e) {
+      throw new CommandException(EXIT_UNAVAILABLE, "cannot read the response: " + e.getMessage());
+    }
+  }
+
   JsonNode getJson(String path) throws CommandException, InterruptedException {
     return readJson(send(path, HttpRequest.newBuilder(), Idempotency.IDEMPOTENT));
   }

@@ -1,7 +1,5 @@
 package dev.spillway.cli.client;
 
-import dev.spillway.cli.client.ApiClient.Idempotency;
-import java.io.IOException;
 import java.net.http.HttpRequest;
 import picocli.CommandLine.Command;
 
@@ -18,16 +16,10 @@ public final class InitCommand extends ClientCommand {
   @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     client.retryFirstConnection();
-    try {
-      HttpRequest.Builder request =
-          HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody());
-      client.send("/v1/init", request, Idempotency.IDEMPOTENT).close();
-      printDiagnostic("creating the cluster");
-      client.send("/readyz", HttpRequest.newBuilder(), Idempotency.IDEMPOTENT).close();
-    } catch (IOException e) {
-      throw new CommandException(
-          CommandException.EXIT_UNAVAILABLE, "cannot read the response: " + e.getMessage());
-    }
+    client.sendAndIgnoreBody(
+        "/v1/init", HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.noBody()));
+    printDiagnostic("creating the cluster");
+    client.waitUntilReady();
     getOutput().println("the cluster is ready");
   }
 }
