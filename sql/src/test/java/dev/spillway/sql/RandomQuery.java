@@ -177,18 +177,22 @@ final class RandomQuery {
   static String removeWindows(String query) {
     return query
         .replace("$windows", "events")
-        .replace("SELECT window_end, ", "SELECT ")
+        .replaceFirst("^(SELECT|SELECT DISTINCT) window_end,", "$1")
         .replace("window_start, window_end", "'all'");
   }
 
   /** Returns a query that keeps the first or last row of each key. */
   static Sql generateDeduplication(Random random) {
     RandomQuery query = new RandomQuery(random);
+    Sql source = new Sql(query.source.spillway(), query.source.duckDb());
     Sql items = Sql.format("0 AS zero");
     Sql partition = new Sql("window_start, window_end", "0");
     for (int index = 0; index < query.keys.size(); index++) {
       items = Sql.format("%s, %s AS key" + index, items, query.keys.get(index));
       partition = Sql.format("%s, %s", partition, query.keys.get(index));
+    }
+    if (random.nextInt(4) == 0) {
+      return Sql.format("SELECT DISTINCT %s%s FROM %s", new Sql("window_end, ", ""), items, source);
     }
     for (int index = random.nextInt(4); index > 0; index--) {
       items =
@@ -204,7 +208,7 @@ final class RandomQuery {
         random.nextBoolean()
             ? new Sql("arrival", "rowid, n")
             : new Sql("arrival DESC", "rowid DESC, n DESC"),
-        new Sql(query.source.spillway(), query.source.duckDb()));
+        source);
   }
 
   /** Returns an aggregation of the rows of a random one, by at most one of its columns. */

@@ -101,7 +101,9 @@ class RefusalTest {
       SELECT SUM(^s) FROM $windows $group --> must be a number, but is STRING
       ^SELECT k, COUNT(*) AS k FROM $windows $group, k --> two columns named k
       ^SELECT COUNT(*) AS _error FROM $windows $group --> _error is reserved
-      ^SELECT DISTINCT k FROM $windows --> use GROUP BY
+      ^SELECT DISTINCT k FROM $windows --> SELECT DISTINCT must include window_start and window_end
+      ^SELECT DISTINCT COUNT(*) FROM $windows $group, k --> use GROUP BY
+      ^SELECT DISTINCT window_end, sizes FROM $windows --> compares only scalars
       SELECT k FROM $windows $group, k ORDER BY ^k LIMIT 3 --> use ROW_NUMBER for top-k
       SELECT 1 FROM events a ^JOIN events b ON a.k = b.k --> a JOIN of streams is not supported
       SELECT 1 FROM $windows ^JOIN UNNEST(items) ON quantity > 1 --> put a condition in WHERE

@@ -1,11 +1,14 @@
 package dev.spillway.sql.query;
 
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.ExpressionBinder;
+import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,16 @@ final class OverClauses {
       throw new SqlException(node, "a SELECT supports one ROW_NUMBER on events");
     }
     return RowDeduplication.RANK;
+  }
+
+  /** Binds a SELECT DISTINCT, which can take the place of an OVER on events. */
+  RowDeduplication bindDistinct(SqlSelect select, List<NamedExpression> fields) {
+    if (view.hasAggregation() || deduplication != null) {
+      throw new SqlException(
+          select,
+          "SELECT DISTINCT is supported only before an aggregate or ROW_NUMBER; use GROUP BY in an outer query");
+    }
+    return RowDeduplication.bindDistinct(select, fields, binder);
   }
 
   /** If there is one, the SELECT's expressions are those of the records before it. */

@@ -427,7 +427,10 @@ public final class QueryBinder {
               qualifyTerms.addAll(
                   Expressions.getConjuncts(qualifyBinder.bindCondition("QUALIFY", qualify))));
     }
-    RowDeduplication deduplication = overClauses.getDeduplication();
+    RowDeduplication deduplication =
+        select.isDistinct()
+            ? overClauses.bindDistinct(select, output.scope().listFields())
+            : overClauses.getDeduplication();
     if (deduplication != null) {
       view.addDeduplication(deduplication, isTextMaterialized);
       qualifyTerms.replaceAll(deduplication::toGroupExpression);
@@ -476,9 +479,7 @@ public final class QueryBinder {
 
   /** Returns the FROM clause, after refusing the clauses that views do not support. */
   private static SqlNode getSource(SqlSelect select) {
-    if (select.isDistinct()) {
-      throw new SqlException(select, "SELECT DISTINCT is not supported; use GROUP BY");
-    }
+
     if (!select.getWindowList().isEmpty()) {
       throw new SqlException(select.getWindowList(), "WINDOW is not supported; use OVER (...)");
     }

@@ -24,11 +24,13 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
 
 /**
- * {@code ROW_NUMBER() OVER (PARTITION BY keys ORDER BY time) = 1} on events, as an aggregation.
- * Each key is a group, and each column is the FIRST_VALUE or LAST_VALUE in the order of that time.
+ * {@code ROW_NUMBER() OVER (PARTITION BY keys ORDER BY time) = 1} or SELECT DISTINCT on events, as
+ * an aggregation. Each key is a group, and each column is the FIRST_VALUE or LAST_VALUE in the
+ * order of that time.
  */
 final class RowDeduplication implements Grouping {
   /** The rank of the kept row. No query has this form of 1, because a literal's CAST is folded. */
@@ -48,21 +50,17 @@ final class RowDeduplication implements Grouping {
   /** The columns of a view that it belongs to. A reader of that view keeps their aggregates. */
   private final List<Expression> retainedValues = new ArrayList<>();
 
-  RowDeduplication(
-      SqlCall over, ExpressionBinder recordBinder, TableDefinition table, boolean hasUnnest) {
-    source = over;
-    SqlWindow window = Ranking.getWindow(over);
-    order = Ranking.bindSortKey(window.getOrderList().getFirst(), recordBinder);
-    Expression time = order.expression();
-    if (Ranking.bindFunction(over) != RankFunction.ROW_NUMBER
-        || window.getOrderList().size() > 1
-        || order.nullsFirst() == order.descending()
-        || (time != Variable.ARRIVAL_TIME
-            && !table.watermark().map(WatermarkDefinition::time).equals(Optional.of(time)))) {
-      throw createFormError(over);
-    }
-    partitionValues = window.getPartitionList().stream().map(recordBinder::bindValue).toList();
+  private RowDeduplication(
+      SqlCall source,
+      List<Expression> partitionValues,
+      SortKey order,
+      ExpressionBinder recordBinder,
+      boolean hasUnnest) {
+    this.source = source;
+    this.partitionValues = partitionValues;
+    this.order = order;
     keys = partitionValues.stream().filter(Expressions::dependsOnRecord).distinct().toList();
+    Expression time = order.expression();
     aggregateBinder =
         new AggregateBinder(
             recordBinder,
@@ -72,10 +70,54 @@ final class RowDeduplication implements Grouping {
             hasUnnest);
   }
 
+  static RowDeduplication bindOver(
+      SqlCall over, ExpressionBinder recordBinder, TableDefinition table, boolean hasUnnest) {
+    SqlWindow window = Ranking.getWindow(over);
+    SortKey order = Ranking.bindSortKey(window.getOrderList().getFirst(), recordBinder);
+    Expression time = order.expression();
+    if (Ranking.bindFunction(over) != RankFunction.ROW_NUMBER
+        || window.getOrderList().size() > 1
+        || order.nullsFirst() == order.descending()
+        || (time != Variable.ARRIVAL_TIME
+            && !table.watermark().map(WatermarkDefinition::time).equals(Optional.of(time)))) {
+      throw createFormError(over);
+    }
+    return new RowDeduplication(
+        over,
+        window.getPartitionList().stream().map(recordBinder::bindValue).toList(),
+        order,
+        recordBinder,
+        hasUnnest);
+  }
+
+  /** SELECT DISTINCT keeps the first arrival of each combination of its {@code fields}. */
+  static RowDeduplication bindDistinct(
+      SqlSelect select, List<NamedExpression> fields, ExpressionBinder recordBinder) {
+    for (NamedExpression field : fields) {
+      if (!Types.isScalar(field.expression().type())) {
+        throw new SqlException(
+            select,
+            "SELECT DISTINCT compares only scalars, but column %s is %s; select its members or values"
+                .formatted(field.name(), field.expression().type()));
+      }
+    }
+    return new RowDeduplication(
+        select,
+        fields.stream().map(NamedExpression::expression).toList(),
+        new SortKey(Variable.ARRIVAL_TIME, false, true),
+        recordBinder,
+        false);
+  }
+
+  /** Returns the clause that has {@link #getPartitionValues}. */
+  String getClause() {
+    return source instanceof SqlSelect ? "SELECT DISTINCT" : "PARTITION BY";
+  }
+
   static SqlException createFormError(SqlNode source) {
     return new SqlException(
         source,
-        "OVER on events only deduplicates: write ROW_NUMBER() OVER (PARTITION BY ... ORDER BY the arrival or event time), and keep the rank 1. For a top-k, GROUP BY the window and the columns first");
+        "OVER on events only deduplicates: write ROW_NUMBER() OVER (PARTITION BY ... ORDER BY the arrival or event time) without a NULLS order, and keep the rank 1. For a top-k, GROUP BY the window and the columns first");
   }
 
   SqlCall getSource() {
@@ -133,7 +175,7 @@ final class RowDeduplication implements Grouping {
    * Checks {@code view}, and returns it without the aggregates of the columns that nobody reads.
    */
   ViewDefinition finishView(ViewDefinition view) {
-    if (Ranking.findLimit(replaceRank(view.having())) != 1) {
+    if (!(source instanceof SqlSelect) && Ranking.findLimit(replaceRank(view.having())) != 1) {
       throw createFormError(source);
     }
     ViewDefinition narrowed = UnusedAggregates.removeFrom(view, retainedValues);

@@ -177,11 +177,11 @@ final class ViewBuilder {
     if (inputs != null) {
       throw new SqlException(over, "OVER ranks groups, so its input needs a GROUP BY");
     }
-    return new RowDeduplication(over, recordBinder, table, unnest != null);
+    return RowDeduplication.bindOver(over, recordBinder, table, unnest != null);
   }
 
   void addDeduplication(RowDeduplication added, boolean isMaterialized) {
-    checkWindow(added.getSource(), "PARTITION BY", added.getPartitionValues(), isMaterialized);
+    checkWindow(added.getSource(), added.getClause(), added.getPartitionValues(), isMaterialized);
     aggregation = added;
     if (getWindow().isUnbounded()) {
       updateFilter = UpdatingViews.isInLastStep(added.addChangeTime());
