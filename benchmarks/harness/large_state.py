@@ -14,9 +14,10 @@ from datetime import datetime
 from .faults import sleep_until
 
 BATCHES_PER_SECOND = 20
+MAX_BATCH_SIZE = 500_000
 CONCURRENT_REQUEST_COUNT = 6
 RETRY_DELAY_SECONDS = 0.02
-TIMEOUT_SECONDS = 300
+TIMEOUT_SECONDS = 120
 RETRIED_STATUSES = (429, 503)
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 
@@ -39,6 +40,18 @@ def create_script(query_name):
     return f"{table}\nCREATE VIEW measured AS {QUERIES[query_name]};\n"
 
 
+def list_batch_sizes(rate, seconds):
+    size = rate // BATCHES_PER_SECOND
+    if not 2 <= size <= MAX_BATCH_SIZE:
+        limits = f"{2 * BATCHES_PER_SECOND} to {MAX_BATCH_SIZE * BATCHES_PER_SECOND}"
+        raise SystemExit(f"a rate must be from {limits}, but is {rate}")
+    return [size] * (seconds * BATCHES_PER_SECOND)
+
+
+def get_repeated_key(batch):
+    return (batch // 2 * MAX_BATCH_SIZE + batch % 2) * KEY_MULTIPLIER & KEY_MASK
+
+
 def parse_time(text):
     return datetime.fromisoformat(text.replace("Z", "+00:00")).timestamp()
 
@@ -53,32 +66,34 @@ class Window:
 
 @dataclass
 class LargeStateLoad:
-    """Each batch has `batch_size` new keys, and repeats one key of the batch with half its number."""
+    """Each batch has at least two new keys, and repeats one key of the batch with half its number."""
 
     urls: list
     query_name: str
-    batch_size: int
+    batch_sizes: list
     arrival_seconds_by_batch: dict = field(default_factory=dict)
     windows: list = field(default_factory=list)
     _end_seconds: float = float("inf")
 
-    def run(self, start_seconds, duration_seconds):
+    def run(self, start_seconds):
         """Returns once the last acknowledged batch is in a received window."""
         with ThreadPoolExecutor(1) as subscriber, ThreadPoolExecutor(CONCURRENT_REQUEST_COUNT) as producers:
             subscription = subscriber.submit(self._follow_view, start_seconds)
             try:
                 requests = []
-                for batch in range(duration_seconds * BATCHES_PER_SECOND):
+                for batch in range(len(self.batch_sizes)):
                     sleep_until(start_seconds + batch / BATCHES_PER_SECOND)
                     requests.append(producers.submit(self._send_batch, batch))
                 for request in requests:
                     request.result()
             finally:
+                producers.shutdown(cancel_futures=True)
                 self._end_seconds = max(self.arrival_seconds_by_batch.values(), default=0)
             subscription.result()
 
     def count_keys(self, epoch_seconds):
-        return self.batch_size * sum(arrival < epoch_seconds for arrival in self.arrival_seconds_by_batch.values())
+        arrivals = self.arrival_seconds_by_batch.items()
+        return sum(self.batch_sizes[batch] for batch, arrival in arrivals if arrival < epoch_seconds)
 
     def is_exact(self):
         ends = [window.end_seconds for window in self.windows]
@@ -97,18 +112,15 @@ class LargeStateLoad:
         }
         repeating = [batch for batch in batches if batch // 2 in batches]
         if self.query_name == "distinct":
-            total = (self.batch_size + 1) * len(batches) - len(repeating)
+            total = sum(self.batch_sizes[batch] + 1 for batch in batches) - len(repeating)
             return window.rows == ([{"total": total}] if batches else [])
-        expected = [{"id": key, "total": 2} for key in sorted(map(self._get_repeated_key, repeating))]
+        expected = [{"id": key, "total": 2} for key in sorted(map(get_repeated_key, repeating))]
         return sorted(window.rows, key=lambda row: row["id"]) == expected
 
-    def _get_repeated_key(self, batch):
-        return (batch // 2 * self.batch_size + batch % 2) * KEY_MULTIPLIER & KEY_MASK
-
     def _send_batch(self, batch):
-        first = batch * self.batch_size
-        keys = [index * KEY_MULTIPLIER & KEY_MASK for index in range(first, first + self.batch_size)]
-        body = b'{"id":%d}\n' * (self.batch_size + 1) % (*keys, self._get_repeated_key(batch))
+        first = batch * MAX_BATCH_SIZE
+        keys = [index * KEY_MULTIPLIER & KEY_MASK for index in range(first, first + self.batch_sizes[batch])]
+        body = b'{"id":%d}\n' * (len(keys) + 1) % (*keys, get_repeated_key(batch))
         headers = {"Idempotency-Key": str(uuid.uuid4()), "Content-Type": "application/x-ndjson"}
         for url in self._cycle_urls(batch):
             request = urllib.request.Request(f"{url}/v1/tables/events/events", body, headers)
@@ -124,8 +136,9 @@ class LargeStateLoad:
         while True:
             for url in self._cycle_urls(0):
                 window_count = len(self.windows)
+                stream_url = f"{url}/v1/views/measured/stream?{position}"
                 try:
-                    with urllib.request.urlopen(f"{url}/v1/views/measured/stream?{position}") as response:
+                    with urllib.request.urlopen(stream_url, timeout=TIMEOUT_SECONDS) as response:
                         for event_id, window in read_windows(response):
                             position = f"last_event_id={event_id}"
                             self.windows.append(window)
