@@ -45,6 +45,7 @@ final class LocalTable {
   private final List<List<ByteBuffer>> segments = new ArrayList<>();
   private final List<String> deadLetterReasons = new ArrayList<>();
   private long nextOffset;
+  private int readCount;
 
   /** {@code declaration} follows CREATE TABLE and a name. */
   LocalTable(String declaration) {
@@ -59,6 +60,11 @@ final class LocalTable {
 
   private static byte @Nullable [] encodeText(@Nullable String text) {
     return text == null ? null : text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Returns the number of calls of {@link #findStoredRow}. */
+  int getReadCount() {
+    return readCount;
   }
 
   LocalTable write(String... values) {
@@ -131,6 +137,7 @@ final class LocalTable {
   }
 
   Optional<String> findStoredRow(String storedKey) {
+    readCount++;
     RowChunk.Key encoded = RowChunk.Key.encode(storedKey);
     return segments.reversed().stream()
         .flatMap(List::stream)

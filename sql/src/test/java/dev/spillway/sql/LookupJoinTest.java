@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.sql.diagnostic.SqlException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,28 @@ class LookupJoinTest {
                 + title.replace('x', 'y')
                 + "'}",
             "{'k':2,'w':null,'tag':null,'twice':null,'unit':null,'length_':null,'title':null}");
+  }
+
+  @Test
+  void topKReadsOnlyTheRowsOfItsResult() {
+    Catalog catalog =
+        deploy(
+            "SELECT k, title FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY k DESC) AS rank_ FROM counts) r"
+                + " LEFT JOIN products FOR SYSTEM_TIME AS OF r.window_time ON k = id WHERE rank_ <= 2");
+    List<String> records = IntStream.range(0, 100).mapToObj("{\"k\":%d}"::formatted).toList();
+    for (long seed = 0; seed < 4; seed++) {
+      LocalTable products = new LocalTable(PRODUCTS).write("{'id':98,'title':'a'}");
+      LocalPipeline pipeline =
+          new LocalPipeline(
+              catalog.getTablePlan(catalog.tables().getFirst()),
+              LocalPipeline.encode(records),
+              Map.of("products", products),
+              seed);
+
+      assertThat(pipeline.finishView(1).rows())
+          .containsExactly("{\"k\":99,\"title\":null}", "{\"k\":98,\"title\":\"a\"}");
+      assertThat(products.getReadCount()).isEqualTo(2);
+    }
   }
 
   @Test

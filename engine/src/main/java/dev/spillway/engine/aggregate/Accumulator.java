@@ -71,6 +71,14 @@ public interface Accumulator {
   void merge(WireReader reader, int[] groups);
 
   /**
+   * As {@link #merge}, for the validated states of one task, most of which are tiny. It may leave
+   * work to the next read, so only one thread may read the accumulator afterwards.
+   */
+  default void mergePartial(WireReader reader, int[] groups) {
+    merge(reader, groups);
+  }
+
+  /**
    * Resets {@code group} to no input. A HOP needs that from each accumulator that is neither a
    * {@link RetractableAccumulator} nor a {@link LargeAccumulator}.
    */

@@ -201,6 +201,14 @@ public final class GroupTable implements OutputState, GroupSource {
     }
   }
 
+  /** As {@link Accumulator#mergePartial}. */
+  void mergePartialValues(WireReader reader, int[] groups) {
+    growAccumulators();
+    for (Accumulator accumulator : accumulators) {
+      accumulator.mergePartial(reader, groups);
+    }
+  }
+
   void validateKeys(WireReader reader, int groupCount) {
     keys.validate(reader, groupCount, keyTypes);
   }

@@ -104,7 +104,7 @@ public final class GroupTables {
         groupsByView[index] = tables[index].mergeKeys(reader, groupCount);
       }
       tables[index].trackMergedGroups(groupsByView[keyOwnerByView[index]], emptyIndexes);
-      tables[index].mergeValues(reader, groupsByView[keyOwnerByView[index]]);
+      tables[index].mergePartialValues(reader, groupsByView[keyOwnerByView[index]]);
     }
   }
 

@@ -24,6 +24,11 @@ public abstract sealed class ValueSetAccumulator extends GroupSets
   }
 
   @Override
+  public final void mergePartial(WireReader reader, int[] groups) {
+    bufferStates(reader, groups);
+  }
+
+  @Override
   public final void addStep(WireReader states, int[] groups, int step) {
     addStates(states, groups, 1);
   }

@@ -132,7 +132,11 @@ class AccumulatorLawsTest {
         merged.setHelperThreads(List.of(ForkJoinPool.commonPool(), ForkJoinPool.commonPool()));
         for (int count = random.nextInt(2, 6); count > 0 && !states.isEmpty(); count--) {
           merged.validate(new WireReader(states.getLast()), 1, aggregate.type());
-          merged.merge(new WireReader(states.removeLast()), GROUP);
+          if (count % 2 == 0) {
+            merged.merge(new WireReader(states.removeLast()), GROUP);
+          } else {
+            merged.mergePartial(new WireReader(states.removeLast()), GROUP);
+          }
         }
         states.add(Accumulators.encodeState(merged));
       } while (states.size() > 1);

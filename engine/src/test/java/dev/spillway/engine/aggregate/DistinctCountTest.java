@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,30 @@ class DistinctCountTest {
     assertThat(helperTasks).as("a busy helper thread is not awaited").isNotEmpty();
     helperTasks.forEach(Runnable::run);
     assertThat(Accumulators.loadResult(EXACT, merged::load)).isEqualTo(400_000L);
+  }
+
+  @Test
+  void aSlidingSetOfOneValueTakesTwentyBytesAndKeepsItsCountWhenItGrows() {
+    SlidingAccumulator sliding = ((LargeAccumulator) Accumulator.create(EXACT)).createSliding();
+    sliding.grow(1);
+    int[] group = {0};
+    List<ByteBuffer> steps =
+        Stream.of(7L, 7L, 8L)
+            .map(value -> Accumulators.encodeState(Accumulators.accumulate(EXACT, List.of(value))))
+            .toList();
+
+    sliding.addStep(new WireReader(steps.get(0)), group, 0);
+    sliding.addStep(new WireReader(steps.get(1)), group, 1);
+    assertThat(sliding.getMemoryBytes()).isEqualTo(20);
+    assertThat(Accumulators.loadResult(EXACT, sliding::load)).isEqualTo(1L);
+
+    sliding.addStep(new WireReader(steps.get(2)), group, 2);
+    List<Number> counts = new ArrayList<>();
+    for (int step = 0; step < steps.size(); step++) {
+      sliding.expireStep(new WireReader(steps.get(step)), group, step);
+      counts.add(Accumulators.loadResult(EXACT, sliding::load));
+    }
+    assertThat(counts).containsExactly(2L, 1L, 0L);
   }
 
   /** Panes keep these bytes for days, so the hashes and encodings must stay as they are. */

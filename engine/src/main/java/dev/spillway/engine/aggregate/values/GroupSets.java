@@ -189,6 +189,23 @@ public abstract class GroupSets {
     spilledLeaves.clearCache();
   }
 
+  /** As {@link #addStates} with positive counts. Small sets wait with the rows, to be sorted. */
+  protected final void bufferStates(WireReader reader, int[] groups) {
+    ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);
+    ValueBatch batch = runCodec.createBatch();
+    for (int group : groups) {
+      boolean hasMore;
+      do {
+        hasMore = decoder.readBatch(batch, 1);
+        if (!rows.tryAddEntries(group, batch.entries)) {
+          addBatch(group, batch);
+        } else if (rows.isFull()) {
+          drainRows();
+        }
+      } while (hasMore);
+    }
+  }
+
   /** Reads {@code groupCount} encoded sets, and throws unless they can be added. */
   protected final void validateStates(WireReader reader, int groupCount) {
     ValueCodec.Decoder decoder = new ValueCodec.Decoder(stateCodec, reader);

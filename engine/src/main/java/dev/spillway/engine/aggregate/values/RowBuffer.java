@@ -10,6 +10,10 @@ import java.util.function.IntConsumer;
  */
 final class RowBuffer {
   private static final int MAX_ROW_COUNT = 1 << 15;
+
+  /** A larger set is cheaper to insert than to sort again. */
+  private static final int MAX_ADDED_ROW_COUNT = 64;
+
   private static final int MAX_TEXT_BYTES = 2 << 20;
   private static final int TEXT_OVERHEAD_BYTES = 24;
 
@@ -29,7 +33,7 @@ final class RowBuffer {
   }
 
   boolean isFull() {
-    return rowCount == MAX_ROW_COUNT || textBytes >= MAX_TEXT_BYTES;
+    return rowCount >= MAX_ROW_COUNT - MAX_ADDED_ROW_COUNT || textBytes >= MAX_TEXT_BYTES;
   }
 
   long getMemoryBytes() {
@@ -49,6 +53,23 @@ final class RowBuffer {
     }
     groups[rowCount] = group;
     keys[rowCount++] = key;
+  }
+
+  /** Adds a row for each occurrence in {@code entries} and returns true, if those are few. */
+  boolean tryAddEntries(int group, ValuePage entries) {
+    long addedCount = 0;
+    for (int index = 0; index < entries.size && addedCount <= MAX_ADDED_ROW_COUNT; index++) {
+      addedCount += Math.min(entries.getCount(index), MAX_ROW_COUNT);
+    }
+    if (addedCount > MAX_ADDED_ROW_COUNT) {
+      return false;
+    }
+    for (int index = 0; index < entries.size; index++) {
+      for (long count = entries.getCount(index); count > 0; count--) {
+        addRow(group, entries.keys[index], hasTexts ? entries.texts[index] : ValueCodec.NO_TEXT);
+      }
+    }
+    return true;
   }
 
   /**
