@@ -24,4 +24,4 @@ One run with outages left a partition unread for 77 s, and its logs are lost. Tw
 - **A revocation that the client never saw.** By its source, librdkafka takes an assignment only after a Metadata response, and reports its partitions only when they change. If a grant was revoked before that, the member reported nothing,
   and the partition waited for the next error or for the rebalance timeout of 300 s. A grant is now revoked only after the member has reported it. `AssignedGroupTest` has the case; it was not provoked with a real client.
   Reading a missing report as "unchanged" would also have ended the wait, but a client that is just starting the partition would then share it with the next owner.
-- **A consumer that closes during an outage** cannot leave, and keeps its partitions for its session, as with Kafka. Twelve groups through eight series of kills and pauses showed that twice, with 45 and 47 s. Otherwise all partitions were read within 3.5 s.
+- **A consumer that closes during an outage** cannot leave, and keeps its partitions for its session, as with Kafka. Twelve groups through 14 series of kills and pauses showed that five times, with 42 to 47 s. Otherwise all partitions were read within 3.5 s.

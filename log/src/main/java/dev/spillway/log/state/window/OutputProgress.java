@@ -10,6 +10,7 @@ import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.log.state.time.LostHistory;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -183,13 +184,15 @@ public final class OutputProgress {
     if (stateLog == null || !version.hasRunningState()) {
       return Optional.empty();
     }
+    Window window = version.view().orElseThrow().window();
+    // A restart would discard the totals of an updating view for good, so they continue.
     long restartMillis =
         Math.max(
-            lostHistory.findPreviousEnd(timeMillis),
+            window.isUnbounded() ? 0 : lostHistory.findPreviousEnd(timeMillis),
             stateLog.getRestartBefore(getWindowEnd(timeMillis)));
     return Optional.of(
         new WindowStarts(
-            version.view().orElseThrow().window().withEventTime(Optional.empty()),
+            window.withEventTime(Optional.empty()),
             Math.max(stateLog.getOriginMillis(version.stateStartMillis()), restartMillis)));
   }
 

@@ -43,7 +43,10 @@ class StateLogTest {
   @ParameterizedTest
   @EnumSource
   void segmentCountIsLogarithmicAndAllAreDeletedWithTheView(Kind kind) {
-    deploy(new Window(kind, DAY_MILLIS, kind == Kind.TUMBLE ? DAY_MILLIS : 1000, 0));
+    deploy(
+        kind == Kind.UNBOUNDED
+            ? Window.unbounded(1000)
+            : new Window(kind, DAY_MILLIS, kind == Kind.TUMBLE ? DAY_MILLIS : 1000, 0));
     reportLoaded(1, sequencer.state.getKeyGroups(), 0, 1);
 
     int maxCount = 0;
@@ -158,6 +161,27 @@ class StateLogTest {
             List.of(2500L, 4000L),
             List.of(2500L, 5000L),
             List.of(3000L, 6000L));
+  }
+
+  @Test
+  void updatingViewKeepsItsStateAcrossALostHistory() {
+    deploy(Window.unbounded(1000));
+    runSecond();
+    sequencer.advanceTo(START + 1399);
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    sequencer.state.continueAsNewCluster(2, sequencer.timeMillis);
+    sequencer.advanceTo(START + 2500);
+    sequencer.advanceTo(START + 4000);
+    completeIntervals();
+
+    assertThat(listBounds())
+        .containsExactly(
+            List.of(-START, 1000L),
+            List.of(-START, 1400L),
+            List.of(-START, 3000L),
+            List.of(-START, 4000L));
+    assertThat(getLog().getSegmentsAfter(0).stream().mapToLong(StateSegment::recordCount).sum())
+        .isEqualTo(2);
   }
 
   @Test
