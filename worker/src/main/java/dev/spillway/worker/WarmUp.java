@@ -62,6 +62,14 @@ public final class WarmUp {
         && (stepCount == 0 || session.hasPlan());
   }
 
+  /**
+   * Returns whether the next step must precede the router's messages. The first task runs the UDFs'
+   * initializers, and a router must not count on a worker that still has those ahead of it.
+   */
+  boolean hasMandatoryStep() {
+    return hasStep() && stepCount < messages.size();
+  }
+
   /** Returns false if user code has failed. */
   boolean runStep() {
     RouterMessage message = stepCount++ == 0 ? messages.getFirst() : messages.getLast();

@@ -15,12 +15,13 @@ import org.slf4j.LoggerFactory;
 public final class ProcessSharing {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessSharing.class);
 
-  private static final Pattern MAX_HEAP_OPTION =
-      Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)([0-9]{1,15})([kmgtKMGT]?)");
+  /** The initial heap of one worker has enough survivor space for the tasks of this many. */
+  private static final int WORKERS_PER_INITIAL_HEAP = 4;
 
   /** A larger heap has no compressed pointers, without which the AOT cache is invalid. */
   private static final long MAX_SHARED_HEAP_BYTES = 30L << 30;
 
+  private final long initialHeapBytes;
   private final long workerHeapBytes;
   private List<UdfJars> udfJars = List.of();
   private List<RouterMessage> warmUpMessages = List.of();
@@ -29,18 +30,24 @@ public final class ProcessSharing {
 
   private record UdfJars(int tableId, List<String> hashes) {}
 
-  /** {@code javaOptions} are those of one worker, and have a maximum heap. */
+  /** {@code javaOptions} are those of one worker, and have an initial and a maximum heap. */
   ProcessSharing(List<String> javaOptions) {
+    initialHeapBytes = parseLastSize(javaOptions, "-Xms|-XX:InitialHeapSize=");
+    workerHeapBytes = parseLastSize(javaOptions, "-Xmx|-XX:MaxHeapSize=");
+  }
+
+  private static long parseLastSize(List<String> javaOptions, String prefixPattern) {
+    Pattern pattern = Pattern.compile("(?:" + prefixPattern + ")([0-9]{1,15})([kmgtKMGT]?)");
     long byteCount = MAX_SHARED_HEAP_BYTES;
     for (String option : javaOptions) {
-      Matcher matcher = MAX_HEAP_OPTION.matcher(option);
+      Matcher matcher = pattern.matcher(option);
       if (matcher.matches()) {
         String unit = matcher.group(2).toLowerCase(Locale.ROOT);
         int shift = unit.isEmpty() ? 0 : 10 * ("kmgt".indexOf(unit) + 1);
         byteCount = Long.parseLong(matcher.group(1)) << shift;
       }
     }
-    workerHeapBytes = Math.max(1, byteCount);
+    return Math.max(1, byteCount);
   }
 
   /** Returns a number that changes with the UDF jars. A process serves only one version. */
@@ -91,9 +98,16 @@ public final class ProcessSharing {
     return version;
   }
 
-  /** Returns the option that gives each of {@code workerCount} workers its own maximum heap. */
-  String getHeapOption(int workerCount) {
-    return "-Xmx" + workerCount * workerHeapBytes;
+  /**
+   * Returns the options that give each of {@code workerCount} workers its own maximum heap. The
+   * objects of their running tasks must fit the survivor space, or each collection would promote
+   * them to memory that was never touched. See journal/worker-threads.md.
+   */
+  List<String> listHeapOptions(int workerCount) {
+    return List.of(
+        "-Xms" + Math.ceilDiv(workerCount, WORKERS_PER_INITIAL_HEAP) * initialHeapBytes,
+        "-Xmx" + workerCount * workerHeapBytes,
+        "-XX:SurvivorRatio=2");
   }
 
   private static Stream<UdfJars> listJars(ViewDefinition view) {

@@ -145,7 +145,7 @@ public final class WorkerCommand {
       int capacity, @Nullable String cpus, Consumer<List<Long>> reportListener) throws IOException {
     List<String> options = listWorkerOptions();
     if (capacity > 1) {
-      options.add(sharing.getHeapOption(capacity));
+      options.addAll(sharing.listHeapOptions(capacity));
       options.addAll(SHARED_PROCESS_OPTIONS);
     }
     // The JVM's own check would delay its start by 20 ms.
