@@ -88,7 +88,8 @@ final class SharedWorker {
     try {
       WarmUp warmUp = new WarmUp(warmUpMessages, watchdog);
       while (true) {
-        while (warmUp.hasMandatoryStep() || (warmUp.hasStep() && deliveries.availablePermits() == 0)) {
+        while (warmUp.hasMandatoryStep()
+            || (warmUp.hasStep() && deliveries.availablePermits() == 0)) {
           if (!warmUp.runStep()) {
             return false;
           }

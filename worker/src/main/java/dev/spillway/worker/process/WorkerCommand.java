@@ -117,6 +117,8 @@ public final class WorkerCommand {
         List.of(
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-DisplayVMOutput",
+            // C2 would compile each loop of each worker's UDF before the method itself.
+            "-XX:Tier4BackEdgeThreshold=20000000",
             "-XX:CompilerDirectivesFile="
                 + files.addFile(() -> BundledFiles.unpackCompilerDirectives(directory)));
   }
