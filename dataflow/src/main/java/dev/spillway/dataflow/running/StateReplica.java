@@ -55,6 +55,9 @@ public final class StateReplica {
    */
   private static final long FAILOVER_MILLIS = 4000;
 
+  /** After a restart of all nodes, each loads on all its threads while others are still down. */
+  private static final long START_UP_MILLIS = 30_000;
+
   private final NodeContext context;
   private final StateLog log;
   private final KeyGroups keyGroups;
@@ -64,6 +67,9 @@ public final class StateReplica {
   private final BooleanSupplier isAnyLoadAwaited;
   private final ComputeQueue.Sequence stepWork;
   private final ComputeQueue.Sequence loadWork;
+
+  /** On a thread that all replicas share, so that a survivor's new standbys take one core. */
+  private final ComputeQueue.Sequence failoverLoadWork;
 
   /** By the start of their step. */
   private final NavigableMap<Long, Request> requests = new TreeMap<>();
@@ -136,6 +142,10 @@ public final class StateReplica {
     range = keyGroups.getRange(group);
     stepWork = context.computeQueue().createSequence(thread, () -> Long.MAX_VALUE);
     loadWork = context.computeQueue().createSequence(loadThread, () -> Long.MAX_VALUE);
+    failoverLoadWork =
+        context
+            .computeQueue()
+            .createSequence(context.threads().background().getLast(), () -> Long.MAX_VALUE);
   }
 
   /** Returns the thread on which a {@link StepListener} gets its rows. */
@@ -341,7 +351,13 @@ public final class StateReplica {
   }
 
   private ComputeQueue.Sequence getWork() {
-    return isLoaded ? stepWork : loadWork;
+    if (isLoaded) {
+      return stepWork;
+    }
+    boolean isSurvivor =
+        context.getMembership().getLiveMembers().size() < context.getMembership().getMembers().size()
+            && !context.hasRegisteredWithin(START_UP_MILLIS);
+    return isSurvivor && !isAwaited() ? failoverLoadWork : loadWork;
   }
 
   private List<StateSegment> listNextSegments(long endMillis) {

@@ -26,8 +26,11 @@ final class RowSearch {
   /** The chunks that one round loads, about 8 MiB. */
   private static final int MAX_ROUND_CHUNK_COUNT = 16;
 
-  /** The first round also loads this many new, small chunks, which would each take a round. */
-  private static final int MAX_PREFETCHED_CHUNK_COUNT = 48;
+  /** The first round also loads this much of new, small chunks, which would each take a round. */
+  private static final int MAX_PREFETCH_BYTES = 6 << 20;
+
+  /** A shorter chunk counts with this length, which limits their number to 512. */
+  private static final int MIN_PREFETCH_BYTES = MAX_PREFETCH_BYTES / 512;
 
   /** The excerpts that one round requests. Their replicas read about 32 MiB for them. */
   private static final int MAX_ROUND_EXCERPT_COUNT = 64;
@@ -134,15 +137,29 @@ final class RowSearch {
     if (waitingCursors.isEmpty()) {
       return List.of();
     }
-    Stream<Request> prefetches =
-        segments.reversed().stream()
-            .flatMap(segment -> keyGroups.stream().mapToObj(segment.chunksByGroup()::get))
-            .filter(chunks -> chunks.size() == 1 && chunks.getFirst().length() <= smallChunkBytes)
-            .map(chunks -> chunks.getFirst().chunkId())
-            .filter(chunkId -> cache.findRange(chunkId) == null)
-            .limit(MAX_PREFETCHED_CHUNK_COUNT)
-            .map(chunkId -> new Request(chunkId, List.of()));
-    return Stream.concat(listNextRequests().stream(), prefetches).distinct().toList();
+    return Stream.concat(listNextRequests().stream(), listPrefetches(keyGroups).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<Request> listPrefetches(BitSet keyGroups) {
+    List<Request> requests = new ArrayList<>();
+    long byteCount = 0;
+    for (StateSegment segment : segments.reversed()) {
+      for (int group : keyGroups.stream().toArray()) {
+        List<StateSegment.Chunk> chunks = segment.chunksByGroup().get(group);
+        if (chunks.size() == 1
+            && chunks.getFirst().length() <= smallChunkBytes
+            && cache.findRange(chunks.getFirst().chunkId()) == null) {
+          byteCount += Math.max(MIN_PREFETCH_BYTES, chunks.getFirst().length());
+          if (byteCount > MAX_PREFETCH_BYTES) {
+            return requests;
+          }
+          requests.add(new Request(chunks.getFirst().chunkId(), List.of()));
+        }
+      }
+    }
+    return requests;
   }
 
   /** As {@link #start}, with the answers to the requests that the previous call has returned. */
