@@ -61,6 +61,23 @@ A new standby's load now also waits until the step of the failure is published. 
 An event costs 26 µs with all views, so 3 million a second need 78 cores, and the ten surviving hosts had 80. The backlog could not drain. The full size needs about 48 hosts, which is what 400 workers can use.
 Once a job was 1.5 s late, the model also got [a scan of its own](scan-separation.md), which raised what a node sends to 145 MB/s.
 
+## The second run, at half the size
+
+`94206c68`, with the larger heap, the postponed loads, [excerpts](#the-merge-of-48-s), 24 worker hosts and no profiler. Those changed together, so none has a gain of its own here. Four nodes had 9 to 22% steal time. Every row was exact.
+
+| | p50 | p99 | Worst window | Acknowledgement p99 |
+|---|---|---|---|---|
+| First 10 s | 242 | 554 | 477 | 147 |
+| Until the loss, 45 s | 250 | 529 | 477 | 130 |
+| After it | 307 | 1,255 | 1,028 | 299 |
+
+**The loss stays below 2 s.** Its windows took 1,028, 986, 999, 763, 526 and 312, and mostly waited for last tasks, on 16 hosts that were about 80% busy. No collection paused for over 60 ms after it.
+The repair, which starts 10 s later, shows in no window beyond 325. The 1,667 subscribers of the zone resumed, and the last subscriber had a window after at most 1,201.
+
+**The p99 misses 500** in this short burst, because of two windows at the onset. In one, `bestsellers` joined 50 new keys for 204 ms: each goes through the table's segments in series. Asking all segments at once is not built.
+
+The full run has five times the state per node. So afterwards the new standbys of a node were put on one thread, and a cold reader prefetches up to 512 small chunks instead of 48. Neither is measured by itself.
+
 ## The merge of 4.8 s
 
 An [earlier run](where-the-time-goes.md) of `sellers` had three windows of `bestsellers` that were 1.3 to 2.9 s later than all other views. Each followed a change of the ranking node, and the one timeline that was recorded puts 2.9 s in that node's merge.
@@ -78,6 +95,7 @@ The view joins its 100 rows with a million products. Those keys lie in nearly ev
 The full run has 1.95 billion events. Scoring them takes 34,000 core-seconds, which all machines share, also those of the lost zone. The views of `sellers` need each event in one process, which did most of that on one thread.
 Now each second is reduced on a thread of its own to 9 bytes per event, the viewers of a show are divided among 64 shards, and the shared addresses slide instead of being grouped again.
 That takes 3.5 to 4 core-seconds for a second of the peak, and 7.6 GB once the minute of `show_audience` is full. The earlier oracle was not timed at this rate.
+The second run's check took 68 s. Its helpers had finished after 28, so the one process that compares the rows is the limit, at half of its cores.
 
 ## Wrong guesses
 

@@ -355,7 +355,8 @@ public final class StateReplica {
       return stepWork;
     }
     boolean isSurvivor =
-        context.getMembership().getLiveMembers().size() < context.getMembership().getMembers().size()
+        context.getMembership().getLiveMembers().size()
+                < context.getMembership().getMembers().size()
             && !context.hasRegisteredWithin(START_UP_MILLIS);
     return isSurvivor && !isAwaited() ? failoverLoadWork : loadWork;
   }
