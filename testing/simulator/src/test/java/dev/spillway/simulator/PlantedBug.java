@@ -28,6 +28,13 @@ enum PlantedBug {
       prepend(code -> code.aconst_null().areturn()),
       "SingleCommit: .* committed twice"),
 
+  /** A feature level is committed whatever the members support. */
+  LEVEL_COMMITTED_UNCHECKED(
+      "log.state.LevelUpgrade",
+      "commitLevel",
+      appendToCall("isEmpty", code -> code.pop().iconst_1()),
+      "PinnedLevels: .* live without",
+      Scenario.FIRST_UPGRADE_SEED),
   /** The router takes the partials of both attempts at a hedged task. */
   PARTIAL_ACCEPTED_TWICE(
       "dataflow.routing.task.TaskTracker",
