@@ -244,7 +244,8 @@ class DashboardHistoryIT {
 
     cluster.executeSql(0, "DROP VIEW v");
     createView("MAX(2) AS total", "");
-    browser.awaitText("#history > .caption", "was dropped");
+    // A page request that races the drop first shows the API error "view v was dropped".
+    browser.awaitText("#history > .caption", "the view was dropped.");
     assertThat(browser.readTexts(HISTORY_VALUES)).isEmpty();
   }
 
