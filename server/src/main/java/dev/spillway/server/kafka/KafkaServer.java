@@ -101,7 +101,10 @@ public final class KafkaServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR, new ReadBufferAllocator(READ_BUFFER_BYTES, 1))
             .childHandler(connections);
     EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
-    EventLoops.bind(bootstrap.clone(), address).close().awaitUninterruptibly();
+    // This only checks the port, and must not accept a client of a node that has no state yet.
+    EventLoops.bind(bootstrap.clone().option(ChannelOption.AUTO_READ, false), address)
+        .close()
+        .awaitUninterruptibly();
   }
 
   /** Until this call, clients' connections are refused, which makes them back off. */

@@ -7,6 +7,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,18 +28,31 @@ class ApiVersionsTest {
       throws IOException {
     cluster.startNode(0);
     try (var client = new RawClient(cluster.getPort(0))) {
-      client.send(
-          new ApiVersionsRequestData()
-              .setClientSoftwareName("apache-kafka-java")
-              .setClientSoftwareVersion("1")
-              .setClusterId(clusterId)
-              .setNodeId(nodeId),
-          5);
+      client.send(createRequest(clusterId, nodeId), 5);
 
       var response = (ApiVersionsResponseData) client.receive();
 
       assertThat(Errors.forCode(response.errorCode())).isEqualTo(expected);
       assertThat(response.apiKeys().isEmpty()).isEqualTo(expected != Errors.NONE);
     }
+  }
+
+  @Test
+  void disconnectsWhileTheClusterIsUnknown() throws IOException {
+    cluster.clearClusterId();
+    cluster.startNode(0);
+    try (var client = new RawClient(cluster.getPort(0))) {
+      client.send(createRequest("spillway-2a", 0), 5);
+
+      assertThat(client.isClosedByServer()).isTrue();
+    }
+  }
+
+  private static ApiVersionsRequestData createRequest(String clusterId, int nodeId) {
+    return new ApiVersionsRequestData()
+        .setClientSoftwareName("apache-kafka-java")
+        .setClientSoftwareVersion("1")
+        .setClusterId(clusterId)
+        .setNodeId(nodeId);
   }
 }

@@ -107,6 +107,7 @@ final class FakeCluster implements AutoCloseable {
   /** Completes the reads and writes of the key-value store. */
   volatile Executor valueSequencer = Runnable::run;
 
+  private volatile long clusterId = 42;
   private final EventLoopGroup eventLoops = EventLoops.createGroup("kafka-test", 1);
   private final Map<Integer, KafkaServer> servers = new ConcurrentHashMap<>();
   private final Map<Integer, Member> members = new HashMap<>();
@@ -128,6 +129,11 @@ final class FakeCluster implements AutoCloseable {
       }
       Thread.sleep(5);
     }
+  }
+
+  /** As before a node has read its log. */
+  void clearClusterId() {
+    clusterId = 0;
   }
 
   void startNode(int nodeId) throws IOException {
@@ -246,7 +252,7 @@ final class FakeCluster implements AutoCloseable {
               .collect(Collectors.toMap(ViewDefinition::id, settings::getResultGroupCount));
       return new ClusterView(
           nodeId,
-          42,
+          clusterId,
           isServing,
           leadership,
           settings,

@@ -91,6 +91,10 @@ public final class ApiDispatcher implements ApiHandler {
           ? Errors.NONE
           : Errors.INVALID_REQUEST;
     }
+    if (cluster.clusterId() == 0) {
+      // A mismatch makes the Java client drop its other connections, and can lose their callbacks.
+      throw new InvalidRequestException("this node does not know its cluster yet");
+    }
     return body.clusterId().equals(cluster.formatClusterId()) && body.nodeId() == cluster.nodeId()
         ? Errors.NONE
         : Errors.REBOOTSTRAP_REQUIRED;
