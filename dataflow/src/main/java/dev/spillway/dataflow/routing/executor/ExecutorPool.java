@@ -95,6 +95,15 @@ public final class ExecutorPool {
         .orElse(1);
   }
 
+  /** Returns the sum of the slowdowns of the cold workers. */
+  public double sumColdSlowdowns() {
+    double sum = 0;
+    for (RemoteExecutor executor : executors) {
+      sum += executor.isCold() ? executor.getSlowdown() : 0;
+    }
+    return sum;
+  }
+
   /** Returns how many workers keep one core busy. */
   public double getWorkersPerCore() {
     return recentCostNanos == 0

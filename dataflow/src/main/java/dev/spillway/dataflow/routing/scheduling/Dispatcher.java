@@ -325,6 +325,11 @@ public final class Dispatcher {
   /** Returns false if the input should wait until it fills a task. */
   private boolean cutTask(TaskTracker tracker, long nowNanos) {
     long recordCount = getNextRecordCount(tracker);
+    if (tracker.isClosed() && tracker.endMillis <= cluster.getTimeMillis()) {
+      recordCount =
+          TaskSizing.limitLateTask(
+              tracker.plan, recordCount, jobs.estimateDueNanos(tracker), pool.sumColdSlowdowns());
+    }
     if (recordCount > 0) {
       tracker.loadingTaskCount++;
       tracker.lastLoadNanos = nowNanos;

@@ -130,18 +130,7 @@ public final class StragglerMonitor {
     long remainingMillis = Math.min(MAX_REMAINING_MILLIS, getRemainingMillis(task.tracker));
     return resultNanos > remainingMillis * MILLISECOND
         && resultNanos - MIN_GAIN_NANOS
-            > selector.predictCopyNanos(task, estimateWaitingNanos(task.tracker), nowNanos);
-  }
-
-  /** Returns the cost of the input that waits for an executor and is due with {@code tracker}. */
-  private long estimateWaitingNanos(TaskTracker tracker) {
-    long nanos = 0;
-    for (TaskTracker other : jobs.getTrackers()) {
-      if (other.endMillis <= tracker.endMillis && other.plan.equals(tracker.plan)) {
-        nanos += other.estimateWaitingNanos();
-      }
-    }
-    return nanos;
+            > selector.predictCopyNanos(task, jobs.estimateDueNanos(task.tracker), nowNanos);
   }
 
   private long getRemainingMillis(TaskTracker tracker) {

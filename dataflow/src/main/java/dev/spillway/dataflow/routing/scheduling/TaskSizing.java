@@ -63,6 +63,19 @@ final class TaskSizing {
         : Math.min(recordCount, maxRecordCount);
   }
 
+  /**
+   * Limits {@code recordCount} for a task of a window that has ended, so that a cold worker
+   * finishes it while the others finish the window's remaining input. See journal/last-tasks.md.
+   *
+   * @param dueNanos the cost of that input
+   * @param slowdownSum that of the cold workers
+   */
+  static long limitLateTask(RoutedPlan plan, long recordCount, long dueNanos, double slowdownSum) {
+    double taskNanos = Math.max(SMALL_TASK_NANOS, dueNanos / Math.max(1, slowdownSum));
+    long maxCount = Math.max(1, (long) (taskNanos / plan.getNanosPerRecord()));
+    return recordCount < maxCount + maxCount / 4 ? recordCount : maxCount;
+  }
+
   private static long getRecordCountByTime(
       TaskTracker tracker, long timeMillis, int executorCount) {
     long uncutNanos = tracker.plan.estimateNanos(tracker.getUncutRecordCount());

@@ -33,6 +33,18 @@ public final class JobQueue {
     return ordered;
   }
 
+  /** Returns the cost of the input that waits for an executor and is due with {@code tracker}. */
+  public long estimateDueNanos(TaskTracker tracker) {
+    long nanos = 0;
+    for (TaskTracker other : trackers) {
+      if (other.endMillis > tracker.endMillis) {
+        break;
+      }
+      nanos += other.plan.equals(tracker.plan) ? other.estimateWaitingNanos() : 0;
+    }
+    return nanos;
+  }
+
   public Job openJob(RoutedPlan plan, long endMillis, JobListener listener) {
     TaskTracker tracker = new TaskTracker(plan, endMillis, listener, () -> ++lastTaskId);
     int index = trackers.size();
