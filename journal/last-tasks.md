@@ -87,6 +87,34 @@ The earlier build met more steal time in each pair, so this shows no gain either
 The second cluster run had more steal time. But its hosts were 17 to 20% idle for 1.5 s while the backlog waited, against 10% in the first. A real worker needs only one core from about 0.4 s after it is ready,
 so the model's 1.6 cores last too long. A shorter wait was not tried on real machines. **Neither build meets the limit of 500.**
 
+## The window after a kill of all workers
+
+Two reference clusters ran `--ramp 0` with a kill 70 before a window's end every 5 s, and a trace of every task. The build switched its variant at each kill. Both runs were exact.
+
+| After the kill, on the first cluster | Median, or range of the nodes |
+|---|---|
+| The window's remaining input | 25,000 to 45,000 records per node, of which the resident executors compute 27,000 |
+| The last launch | 50 |
+| From a launch to the connection | 321, of which 200 are injected |
+| From there to the first result | 222: 65 until the plan is confirmed, and a first task that takes 70 longer than a warm one |
+| The last task, after the window's end | 270 on a typical node, and 440 on the slowest |
+| From there to the subscriber | About 100 |
+
+A typical node finishes without its workers. The slowest one has more input or slower executors, and then waits for a full task of 40 that a cold worker needs 100 to 230 for.
+
+| Variant | First cluster | Second, slower cluster, with the [faster start](worker-threads.md#less-compilation-at-the-start) |
+|---|---|---|
+| No change | 520 / 566 / 567 / 573 | 759 / 654 / 618 / 585 / 569 |
+| **Tasks of an ended window are its waiting input divided by the executors' slowdowns, and at least 10** | 430 / 496 / 537 / 585 | 582 / 612 / 468 / 661 / 488 |
+| And resident executors are not spared from that window | 549 / 510 / 537 / 544 | 705 / 429 / 645 / 540 / 642 / 660 |
+| And a worker's first task is predicted 50 later, against the input of all the window's jobs | 542 / 453 / 592 / 611 | |
+
+The second row gains 44 and 75 in the mean, which is about twice the standard error. **The limit of 500 is still missed in most kills.** The step took 655 on the first cluster and 631 on the second, both without a change.
+
+The measured variant summed over all executors. That also shrank the tasks of a recomputation, whose read-ahead counts tasks, and failed `FailoverTest`. The product sums over the cold workers only, and that form did not run on a cluster.
+
+In half of the kills, nodes also computed shards for a straggler, which added up to as much input again. Those windows were not later than the others (546 against 530, and 607 against 595), so the hedges are unchanged.
+
 ## Wrong guesses
 
 - We took the starved router's round trip for a limit of its throughput, and built a window that covers it. The cause was who gets a worker when all are busy.

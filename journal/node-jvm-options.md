@@ -180,3 +180,21 @@ With three nodes on three cores, C2 at `nice` 6 got 300 to 440 ms per second, an
 | A million rows, on a busy host: p99, ms | 820 / 786 / 758 | 741 / 1,064 / 1,147 |
 
 Every shared `fraud` run had much more steal time, so its rows show no gain, and the last row is a loss in two runs of three. The rule is unchanged until a quiet machine has compared the two.
+
+## On a quiet machine
+
+`benchmarks/run --warm-up 15 --lead 13 --hold 8 --tail 0`, on a host that withheld under 2 CPU-seconds per run. The second run of each column had [smaller tasks](last-tasks.md#the-window-after-a-kill-of-all-workers) for late windows.
+
+| | Shared CPUs | Pinned |
+|---|---|---|
+| Normal load p99, ms | 124 / 96 | 83 / 88 |
+| Median window at normal load | 41 / 37 | 33 / 31 |
+| Burst p99 | 124 / 121 | 160 / 126 |
+| C2 in the first 15 s; in the next 12, ms per second | 393 / 420; 87 / 116 | 389 / 376; 160 / 203 |
+
+So the p99 of 176 to 268 in earlier runs was the host's. Half of the slowest events' delay is their acknowledgement, and no window at the onset took over 124. One-core nodes are now pinned.
+
+**The first 15 s remain**, with windows of up to 180. C2 needs 10 CPU-seconds per node, and JDK 25's AOT cache holds profiles but no code, so it could only move that work before the node is ready. It was not built.
+
+An unpaced bulk load of a million rows, followed after 2 s by `sellers`, now made the first windows 5.9 s late, and those from second 10 on 0.2 to 0.5 s. The burst at second 20 had a p99 of 1,263, where three earlier runs had 28 to 57 s.
+The nodes were saturated throughout, with the compilers taking 30 to 55%. We did not isolate which change gained that; the [move to workers](saturated-nodes.md) was one of them.

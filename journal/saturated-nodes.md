@@ -25,3 +25,7 @@ Comparing the two hosts' loads instead would flap, because the workers raise the
 ## Cost
 
 A starved node can now have a worker at normal load. One worker for a demand of 0.3 cores also runs for more than twice its tasks' CPU time.
+
+## What is shown
+
+`SaturatedRouterTest` has the rule in virtual time. One real node on a contended core moved `sellers` to a worker at 5% headroom, and retired it 3 s after the burst. **No alternating run has measured the gain in delay.**

@@ -88,6 +88,41 @@ seven borrowers each, which cost the same nodes 900 handshakes.
 
 The first five were measured only together.
 
+## Less compilation at the start
+
+The compiler's log showed C2 at work on the initializer's loop and on two loops of the function, for each of the eight copies of the UDF, before the function itself. The initializers also ran JDK methods inlined with one shared profile.
+`WorkerStartUpBenchmark` with 8 workers on 8 cores, three such sets at once. Each cell has their medians of three or four interleaved starts. Times count from the connection, and the second host had more steal time.
+
+| Host | Options | First result | 12,000 records | CPU outside tasks | Final µs per record |
+|---|---|---|---|---|---|
+| 1 | Before | 138 / 136 / 155 | 499 / 500 / 503 | 192 / 190 / 193 | 22.3 to 23.3 |
+| 1 | C1 alone | 71 / 69 / 72 | 395 / 397 / 398 | 111 / 109 / 112 | 23.1 to 24.9 |
+| 2 | Before | 182 / 187 / 169 | 604 / 582 / 608 | 212 / 209 / 205 | 25.1 to 25.5 |
+| 2 | C1 alone | 110 / 87 / 111 | 522 / 477 / 493 | 131 / 132 / 136 | 26.4 to 26.8 |
+| 2 | C2 takes a loop only after 20 million iterations, and no initializer | 181 / 151 / 177 | 572 / 555 / 591 | 217 / 207 / 200 | 25.4 |
+| 2 | **And C1 inlines no JDK method into user code** | 146 / 128 / 140 | 563 / 526 / 562 | 172 / 159 / 159 | 25.1 to 25.5 |
+
+The product forbids that inlining only in initializers, because C2 needs the profiles elsewhere. A worker also runs its first synthetic task before it confirms a plan: a fifth of the workers had kept their first real task waiting for 60 to 230.
+These two were timed only together, on [different clusters](last-tasks.md#the-window-after-a-kill-of-all-workers). From the connection to the first result took 183 instead of 222, and a worker did 3,500 records in its first 300 instead of 2,500.
+
+**C1 alone would gain another 50, and was rejected.** It costs this UDF only 5 to 7%, but code that needs inlining or vectorization could cost a multiple, and synthetic input cannot tell which kind a customer has.
+
+Within the noise or slower: no profiling in C1, lower thresholds for C2, nine compiler threads, `AOTCompileEagerly`, `SkipTier2IfPossible`, `Tier3DelayOn=0`, huge pages, and a cache that was trained with C1 alone.
+That cache also keeps one worker's copy of the UDF in C1 for ever.
+
+## The heap of a shared process
+
+With `fraud` and `sellers` together, a process stopped its workers for 12% of the time. It had the initial heap of one worker, whose survivor space of 2 MB was too small for eight running tasks. Each collection promoted them to memory
+that was never touched, which costs 4 ms per MB on those machines. The same benchmark with that plan and 216,000 records per worker, two series:
+
+| Young generation | Collections | Their total time | Heap at the end | Until the last record |
+|---|---|---|---|---|
+| 21 MB, survivors 2 | 90 | 557 / 558 | 324 MB | 7,689 / 7,997 |
+| **48 MB, survivors 12** | 64 | 130 / 136 | 16 MB | 7,204 / 7,156 |
+| 96 MB, survivors 16 | 24 | 73 / 71 | 15 MB | 6,957 / 6,879 |
+
+The product has 43 MB for eight workers. The last row would touch 40 MB more at the onset, when the hosts have no time for it.
+
 ## A scaler that mismeasured pulses
 
 The changes flipped `PoolAssignmentsTest`, whose workers had oscillated between 2 and 8 before too. Input that arrives every 100 looked like a series of stalls, whose records were dropped from the rate,
@@ -100,6 +135,6 @@ so a demand of 5 cores was measured as 1 to 3.6. They now count in the empty sam
 
 ## What remains
 
-- The nodes are saturated at the onset, so each of a worker's four round trips takes 20 to 40. Tasks could follow the plan without waiting for its confirmation.
+- The nodes are saturated at the onset, so each of a worker's four round trips takes 20 to 40. Tasks that followed the plan without its confirmation would mostly wait for the UDF's initializer.
 - Each worker still compiles its own copy of the UDF on a full host. One class loader gains 80 on one host, and needs the jar's declaration.
 - A ramp is detected after about 170. An earlier launch [costs false ones](scaler.md#detecting-a-rise).
