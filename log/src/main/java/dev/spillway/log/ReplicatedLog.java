@@ -105,7 +105,7 @@ public final class ReplicatedLog {
     ResponseMonitor monitor = new ResponseMonitor(environment.clock());
     chunkProtocol =
         new ChunkProtocol(nodeId, environment.network(), store, monitor, new ChunkReplies());
-    replicator = new ChunkReplicator(config, environment, chunkProtocol, monitor, this::getState);
+    replicator = new ChunkReplicator(config, environment, chunkProtocol, monitor, this::getLeaderId, this::getState);
     fetcher = new ChunkFetcher(nodeId, environment, chunkProtocol, monitor, this::getState);
     confirmations = new CopyConfirmations(chunkProtocol);
     repair =
@@ -522,8 +522,8 @@ public final class ReplicatedLog {
 
   private final class ChunkReplies implements ChunkProtocol.Replies {
     @Override
-    public void onStored(int nodeId, long chunkId) {
-      replicator.onStored(nodeId, chunkId);
+    public void onStored(int nodeId, long chunkId, OptionalLong answerNanos) {
+      replicator.onStored(nodeId, chunkId, answerNanos);
     }
 
     @Override

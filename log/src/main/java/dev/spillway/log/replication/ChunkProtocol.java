@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import java.util.OptionalLong;
 import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
@@ -29,7 +30,8 @@ import java.util.function.Consumer;
 public final class ChunkProtocol implements PeerListener {
   /** Receives the answers to this node's requests. */
   public interface Replies {
-    void onStored(int nodeId, long chunkId);
+    /** See {@link ChunkReplicator#onStored}. */
+    void onStored(int nodeId, long chunkId, OptionalLong answerNanos);
 
     /** {@code chunk} is empty if the node has no intact copy. */
     void onFetched(int nodeId, long chunkId, Optional<DiskRecord> chunk);
@@ -149,7 +151,7 @@ public final class ChunkProtocol implements PeerListener {
       case FETCH ->
           store.read(chunkId, reader.readInt(), chunk -> sendFetched(senderId, chunkId, chunk));
       case FETCHED -> {
-        monitor.recordAnswer(senderId, chunkId);
+        var _ = monitor.recordAnswer(senderId, chunkId);
         replies.onFetched(senderId, chunkId, readChunk(reader));
       }
       case CONFIRM -> confirmCopies(senderId, reader);
@@ -167,8 +169,7 @@ public final class ChunkProtocol implements PeerListener {
   }
 
   private void onStored(int nodeId, long chunkId) {
-    monitor.recordAnswer(nodeId, chunkId);
-    replies.onStored(nodeId, chunkId);
+    replies.onStored(nodeId, chunkId, monitor.recordAnswer(nodeId, chunkId));
   }
 
   /** Also used without a request, for a node that is about to read the chunk. */

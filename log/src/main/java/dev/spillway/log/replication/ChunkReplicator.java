@@ -1,5 +1,7 @@
 package dev.spillway.log.replication;
 
+import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.SequencerState;
@@ -38,6 +40,12 @@ public final class ChunkReplicator {
   /** Only the oldest input that is not durable is hedged: about 100 ms at a node's peak rate. */
   private static final long MAX_HEDGED_INPUT_BYTES = 3 << 20;
 
+  /** A node without a queue has up to this many requests in flight. */
+  private static final int NORMAL_PENDING_COUNT = 2;
+
+  /** The latencies of this many peers are probed, besides those that get the copies. */
+  private static final int PROBED_PEER_COUNT = 3;
+
   private static final class Transfer {
     final DiskRecord chunk;
     final Consumer<ChunkDescriptor> onDurable;
@@ -59,6 +67,8 @@ public final class ChunkReplicator {
   private final long maxEagerCopyBytes;
   private final LogEnvironment environment;
   private final ResponseMonitor monitor;
+  private final ReplicaLatencies latencies;
+  private final IntSupplier leaderId;
   private final ChunkProtocol protocol;
   private final Supplier<SequencerState> state;
   private final Map<Long, Transfer> transfers = new LinkedHashMap<>();
@@ -68,11 +78,14 @@ public final class ChunkReplicator {
       LogEnvironment environment,
       ChunkProtocol protocol,
       ResponseMonitor monitor,
+      IntSupplier leaderId,
       Supplier<SequencerState> state) {
     localId = config.nodeId();
     maxEagerCopyBytes = config.maxEagerCopyBytes();
     this.environment = environment;
     this.monitor = monitor;
+    latencies = new ReplicaLatencies(environment.clock());
+    this.leaderId = leaderId;
     this.protocol = protocol;
     this.state = state;
   }
@@ -105,6 +118,7 @@ public final class ChunkReplicator {
     transfer.retryNanos = monitor.getTimeoutNanos(chunk.getSize());
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);
+    latencies.removeExpiredMeans();
     int copyCount =
         chunk.getSize() <= maxEagerCopyBytes
             ? ChunkDescriptor.REPLICA_COUNT
@@ -119,6 +133,12 @@ public final class ChunkReplicator {
       if (!transfer.waiting.contains(nodeId) && monitor.isProbeDue(nodeId)) {
         transfer.waiting.add(nodeId);
       }
+    }
+    if (isInput(transfer) && !isQueuedBehindBacklog(transfer) && latencies.tryStartProbe()) {
+      selectTargets(transfer, monitor::isLate, PROBED_PEER_COUNT).stream()
+          .filter(nodeId -> nodeId != localId && !latencies.hasMean(nodeId) && monitor.isProbeDue(nodeId))
+          .findFirst()
+          .ifPresent(transfer.waiting::add);
     }
     // Peers first: their copies take longer.
     List<Integer> targets = new ArrayList<>(transfer.waiting);
@@ -141,7 +161,11 @@ public final class ChunkReplicator {
     }
   }
 
-  public void onStored(int nodeId, long chunkId) {
+  /** {@code answerNanos} starts at the first request to that node, and is empty if it expired. */
+  public void onStored(int nodeId, long chunkId, OptionalLong answerNanos) {
+    if (nodeId != localId && ProposalId.getKind(chunkId) == ProposalKind.INPUT) {
+      answerNanos.ifPresent(nanos -> latencies.recordDuration(nodeId, nanos));
+    }
     Transfer transfer = transfers.get(chunkId);
     if (transfer == null || !transfer.waiting.remove(Integer.valueOf(nodeId))) {
       return;
@@ -242,7 +266,23 @@ public final class ChunkReplicator {
 
   private WriteTargets getTargets(Transfer transfer) {
     return new WriteTargets(
-        state.get(), localId, monitor::getPendingCount, transfer.stored, transfer.waiting);
+        state.get(), localId, nodeId -> estimateLoad(nodeId, transfer), transfer.stored, transfer.waiting);
+  }
+
+  /**
+   * Adds the requests that are queued at a peer to the rank of its latency. The leader counts as
+   * busier for input, because all commits wait on its link. It receives results anyway.
+   */
+  private int estimateLoad(int nodeId, Transfer transfer) {
+    PlacementPolicy placement = getPlacement();
+    boolean isInLocalZone = placement.isSameZone(localId, nodeId);
+    boolean isSparedLeader =
+        nodeId == leaderId.getAsInt()
+            && isInput(transfer)
+            && getRequiredCopyCount() == ChunkDescriptor.REPLICA_COUNT;
+    return Math.max(0, monitor.getPendingCount(nodeId) - NORMAL_PENDING_COUNT)
+        + latencies.computeRank(nodeId, otherId -> placement.isSameZone(localId, otherId) == isInLocalZone)
+        + (isSparedLeader ? 1 : 0);
   }
 
   private static boolean isLastResort(Transfer transfer) {

@@ -1,5 +1,6 @@
 package dev.spillway.log.replication;
 
+import java.util.OptionalLong;
 import dev.spillway.transport.Clock;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -24,14 +25,17 @@ public final class ResponseMonitor {
   private static final double SAMPLE_WEIGHT = 0.05;
   private static final int DEVIATION_FACTOR = 4;
 
+  private record Request(long startNanos, long deadlineNanos) {}
+
   private static final class Peer {
-    final LinkedHashMap<Long, Long> deadlineNanosByChunk = new LinkedHashMap<>();
+    final LinkedHashMap<Long, Request> requestsByChunk = new LinkedHashMap<>();
     long lateUntilNanos;
     long lastRequestNanos;
     long lastAnswerNanos;
 
     Peer(long nowNanos) {
       lateUntilNanos = nowNanos;
+      lastRequestNanos = nowNanos - PROBE_INTERVAL_NANOS;
       lastAnswerNanos = nowNanos - MEMORY_NANOS;
     }
   }
@@ -69,31 +73,34 @@ public final class ResponseMonitor {
   void recordRequest(int nodeId, long chunkId, int length) {
     long nowNanos = clock.getMonotonicNanos();
     Peer peer = getPeer(nodeId, nowNanos);
-    peer.deadlineNanosByChunk.putIfAbsent(chunkId, nowNanos + getTimeoutNanos(length));
+    peer.requestsByChunk.putIfAbsent(chunkId, new Request(nowNanos, nowNanos + getTimeoutNanos(length)));
     peer.lastRequestNanos = nowNanos;
   }
 
-  void recordAnswer(int nodeId, long chunkId) {
+  /** Returns the time since the first request, unless that has been answered or forgotten. */
+  OptionalLong recordAnswer(int nodeId, long chunkId) {
     long nowNanos = clock.getMonotonicNanos();
     Peer peer = getPeer(nodeId, nowNanos);
-    Long deadlineNanos = peer.deadlineNanosByChunk.remove(chunkId);
-    if (deadlineNanos != null) {
-      peer.lastAnswerNanos = nowNanos;
-      peer.lateUntilNanos = nowNanos - deadlineNanos > 0 ? nowNanos + MEMORY_NANOS : nowNanos;
+    Request request = peer.requestsByChunk.remove(chunkId);
+    if (request == null) {
+      return OptionalLong.empty();
     }
+    peer.lastAnswerNanos = nowNanos;
+    peer.lateUntilNanos = nowNanos - request.deadlineNanos() > 0 ? nowNanos + MEMORY_NANOS : nowNanos;
+    return OptionalLong.of(nowNanos - request.startNanos());
   }
 
   boolean isLate(int nodeId) {
     long nowNanos = clock.getMonotonicNanos();
     Peer peer = getPeer(nodeId, nowNanos);
-    Map.Entry<Long, Long> oldest = peer.deadlineNanosByChunk.firstEntry();
+    Map.Entry<Long, Request> oldest = peer.requestsByChunk.firstEntry();
     return peer.lateUntilNanos - nowNanos > 0
-        || (oldest != null && nowNanos - oldest.getValue() >= 0);
+        || (oldest != null && nowNanos - oldest.getValue().deadlineNanos() >= 0);
   }
 
   /** Returns the number of this node's requests that {@code nodeId} has not answered. */
   int getPendingCount(int nodeId) {
-    return getPeer(nodeId, clock.getMonotonicNanos()).deadlineNanosByChunk.size();
+    return getPeer(nodeId, clock.getMonotonicNanos()).requestsByChunk.size();
   }
 
   /**
@@ -103,7 +110,7 @@ public final class ResponseMonitor {
   boolean isProbeDue(int nodeId) {
     long nowNanos = clock.getMonotonicNanos();
     Peer peer = getPeer(nodeId, nowNanos);
-    return peer.deadlineNanosByChunk.isEmpty()
+    return peer.requestsByChunk.isEmpty()
         && nowNanos - peer.lastRequestNanos >= PROBE_INTERVAL_NANOS;
   }
 
@@ -115,10 +122,10 @@ public final class ResponseMonitor {
   /** Also forgets the node's requests whose answers are presumably lost. */
   private Peer getPeer(int nodeId, long nowNanos) {
     Peer peer = peers.computeIfAbsent(nodeId, _ -> new Peer(nowNanos));
-    for (Map.Entry<Long, Long> oldest = peer.deadlineNanosByChunk.firstEntry();
-        oldest != null && nowNanos - oldest.getValue() > MEMORY_NANOS;
-        oldest = peer.deadlineNanosByChunk.firstEntry()) {
-      peer.deadlineNanosByChunk.remove(oldest.getKey());
+    for (Map.Entry<Long, Request> oldest = peer.requestsByChunk.firstEntry();
+        oldest != null && nowNanos - oldest.getValue().deadlineNanos() > MEMORY_NANOS;
+        oldest = peer.requestsByChunk.firstEntry()) {
+      peer.requestsByChunk.remove(oldest.getKey());
       peer.lateUntilNanos = nowNanos + MEMORY_NANOS;
     }
     return peer;

@@ -13,22 +13,19 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the nodes to which node {@code localId} sends one chunk, by their health and by the
- * {@link PlacementPolicy}. Those are its successors in the ring, unless their queues are longer
- * than those of other nodes. A saturated node therefore gets only as many copies as it can store.
+ * {@link PlacementPolicy}. Those are its successors in the ring, unless they are busier
+ * than other nodes. A saturated node therefore gets only as many copies as it can store.
  *
- * @param getPendingCount returns the number of requests that a node has not answered
+ * @param estimatePeerLoad returns 0 for a peer that answers promptly, and more for a busier one
  * @param storedIds the nodes that have synced the chunk
  * @param waitingIds the nodes that were asked to, and have not answered
  */
 record WriteTargets(
     SequencerState state,
     int localId,
-    IntUnaryOperator getPendingCount,
+    IntUnaryOperator estimatePeerLoad,
     List<Integer> storedIds,
     List<Integer> waitingIds) {
-  /** A node without a queue has up to this many requests in flight. */
-  private static final int NORMAL_PENDING_COUNT = 2;
-
   /** A node that could store the chunk. The penalty counts first, then the zone, then the load. */
   private record Candidate(Member member, int penalty, int load) {}
 
@@ -112,11 +109,11 @@ record WriteTargets(
         + (member.hasWork() || member.nodeId() == localId ? 0 : 1);
   }
 
-  /** Returns the requests that are queued at {@code member}, plus the steps that it lacks. */
+  /** Returns the load of {@code member}, plus the steps that it lacks. */
   private int estimateLoad(Member member) {
     return member.nodeId() == localId
         ? 0
-        : Math.max(0, getPendingCount.applyAsInt(member.nodeId()) - NORMAL_PENDING_COUNT)
+        : estimatePeerLoad.applyAsInt(member.nodeId())
             + (Member.WARM_STEP - member.rampStep());
   }
 

@@ -77,10 +77,9 @@ final class EntryFeed {
     return encode(List.of());
   }
 
-  void sendLatestEntry() {
-    long previousCount = replica.getState().getEntryCount() - 1;
-    sendToAll(
-        encode(replica.getStateMachine().getHistory().findAfter(previousCount).orElse(List.of())));
+  /** {@code entryCount} includes {@code entry}. */
+  void sendEntry(ByteBuffer entry, long entryCount) {
+    sendToAll(encode(entryCount, List.of(entry), Optional.empty()));
   }
 
   void sendStatusIfIdle(long idleMillis) {

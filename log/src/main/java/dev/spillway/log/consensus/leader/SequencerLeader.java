@@ -1,5 +1,6 @@
 package dev.spillway.log.consensus.leader;
 
+import java.nio.ByteBuffer;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.health.NodeSession;
@@ -93,7 +94,7 @@ public final class SequencerLeader {
 
   public void start(List<EarlyHeartbeats.Received> earlyHeartbeats) {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
-    replica.getStateMachine().setOnApplied(this::onApplied);
+    replica.getStateMachine().setOnCommitted(this::onCommitted);
     updatePeerAddresses();
     replica.getElections().getDetector().transferSilence(sessions);
     replica
@@ -208,10 +209,10 @@ public final class SequencerLeader {
     }
   }
 
-  private void onApplied() {
+  private void onCommitted(ByteBuffer entry, long entryCount) {
     if (replica.isLeader(term)) {
       updatePeerAddresses();
-      feed.sendLatestEntry();
+      feed.sendEntry(entry, entryCount);
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.spillway.simulator.log;
 
+import java.util.stream.IntStream;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ProducerBatch;
@@ -106,6 +108,32 @@ class SlowReplicaTest {
     assertThat(measureMillis(this::startAppend)).isLessThan(100);
   }
 
+  /** Such delays are below the hedge timeout, and leave no queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void writesPreferFasterPeersUntilTheSlowerOnesRecover(int slowCount) {
+    List<Integer> slowIds =
+        IntStream.rangeClosed(1, slowCount).mapToObj(index -> getLog(index).getNodeId()).toList();
+    for (int delayMicros = 0; delayMicros <= 10_000; delayMicros += 50) {
+      long delayNanos = TimeUnit.MICROSECONDS.toNanos(delayMicros);
+      slowIds.forEach(nodeId -> cluster.network.setInputDelayNanos(nodeId, delayNanos));
+      append();
+    }
+
+    assertThat(appendChunks(500)).filteredOn(ids -> !Collections.disjoint(ids, slowIds)).hasSizeLessThan(25);
+
+    slowIds.forEach(nodeId -> cluster.network.setInputDelayNanos(nodeId, 0));
+    assertThat(appendChunks(300).getLast()).contains(getLog(1).getNodeId(), getLog(2).getNodeId());
+  }
+
+  @Test
+  void leaderStoresNoInputOfItsPredecessors() {
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    originId = Math.floorMod(leaderId - 1, NODE_COUNT);
+
+    assertThat(appendChunks(50)).allSatisfy(ids -> assertThat(ids).hasSize(3).doesNotContain(leaderId));
+  }
+
   @Test
   void lostMessagesDoNotRaiseTheHedgeTimeout() {
     cluster.network.setConditions(
@@ -122,6 +150,15 @@ class SlowReplicaTest {
 
   private List<ChunkDescriptor> listChunks() {
     return getLog(0).getState().getChunks().stream().toList();
+  }
+
+  /** Returns the replicas of each new chunk. */
+  private List<List<Integer>> appendChunks(int chunkCount) {
+    for (int count = 0; count < chunkCount; count++) {
+      append();
+    }
+    List<ChunkDescriptor> chunks = listChunks();
+    return chunks.stream().skip(chunks.size() - chunkCount).map(ChunkDescriptor::replicas).toList();
   }
 
   private void append() {
