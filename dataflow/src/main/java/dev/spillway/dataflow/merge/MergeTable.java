@@ -421,7 +421,7 @@ final class MergeTable {
       do {
         encodedChunks.add(encoder.encodeChunk(chunkBytes));
       } while (!encodedChunks.getLast().isLast());
-      context.mainLoop().execute(() -> consumer.accept(table));
+      context.mainLoop().executeUrgently(() -> consumer.accept(table));
     }
   }
 

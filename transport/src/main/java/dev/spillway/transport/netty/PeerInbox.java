@@ -39,7 +39,8 @@ final class PeerInbox {
       return false;
     }
     pendingBytes.addAndGet(length);
-    scheduler.execute(
+    // A message from a socket does not wait for the queued tasks either.
+    scheduler.executeUrgently(
         () -> {
           pendingBytes.addAndGet(-length);
           listener.onMessage(senderId, message);
