@@ -271,7 +271,7 @@ public final class ChunkReplicator {
 
   /**
    * Adds the requests that are queued at a peer to the rank of its latency. The leader counts as
-   * busier for input, because all commits wait on its link. It receives results anyway.
+   * busier for large input, because all commits wait on its link. It receives results anyway.
    */
   private int estimateLoad(int nodeId, Transfer transfer) {
     PlacementPolicy placement = getPlacement();
@@ -279,6 +279,7 @@ public final class ChunkReplicator {
     boolean isSparedLeader =
         nodeId == leaderId.getAsInt()
             && isInput(transfer)
+            && transfer.chunk.getSize() > maxEagerCopyBytes
             && getRequiredCopyCount() == ChunkDescriptor.REPLICA_COUNT;
     return Math.max(0, monitor.getPendingCount(nodeId) - NORMAL_PENDING_COUNT)
         + latencies.computeRank(nodeId, otherId -> placement.isSameZone(localId, otherId) == isInLocalZone)

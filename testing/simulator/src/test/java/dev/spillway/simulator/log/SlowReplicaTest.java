@@ -127,7 +127,7 @@ class SlowReplicaTest {
   }
 
   @Test
-  void leaderStoresNoInputOfItsPredecessors() {
+  void leaderStoresNoLargeInputOfItsPredecessors() {
     int leaderId = cluster.getAnyLog().getLeaderId();
     originId = Math.floorMod(leaderId - 1, NODE_COUNT);
 
