@@ -34,7 +34,6 @@ public enum PeerChannel {
     return switch (this) {
       case SEQUENCER -> CONSENSUS;
       case PROPOSALS -> SEQUENCER;
-      case INPUT_COPIES -> INPUT_RECEIPTS;
       case INPUT_RECEIPTS -> INPUT_COPIES;
       case RESULT_COPIES -> RESULT_RECEIPTS;
       case RESULT_RECEIPTS -> RESULT_COPIES;

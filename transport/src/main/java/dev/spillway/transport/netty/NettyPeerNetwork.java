@@ -19,13 +19,15 @@ import java.util.function.Supplier;
 /**
  * One TCP connection per peer, direction and channel. The event loop of a channel's listener serves
  * its incoming sockets, and that of {@link PeerChannel#getSenderChannel} its outgoing ones, so a
- * message crosses no thread boundary.
+ * message crosses no thread boundary. The exception is the copies of input, which take so long to
+ * write that they have a loop of their own.
  */
 final class NettyPeerNetwork implements PeerNetwork {
   private static final long ADDRESS_LINK_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final TransportSettings settings;
   private final ExecutorScheduler mainLoop;
+  private final ExecutorScheduler copyLoop;
   private final Connector connector;
   private final TransportMetrics metrics;
   private final Map<PeerChannel, PeerInbox> inboxes = new ConcurrentHashMap<>();
@@ -35,10 +37,12 @@ final class NettyPeerNetwork implements PeerNetwork {
   NettyPeerNetwork(
       TransportSettings settings,
       ExecutorScheduler mainLoop,
+      ExecutorScheduler copyLoop,
       Connector connector,
       TransportMetrics metrics) {
     this.settings = settings;
     this.mainLoop = mainLoop;
+    this.copyLoop = copyLoop;
     this.connector = connector;
     this.metrics = metrics;
   }
@@ -102,12 +106,19 @@ final class NettyPeerNetwork implements PeerNetwork {
   }
 
   private PeerLink createLink(int nodeId, PeerChannel channel, Supplier<Address> address) {
-    PeerInbox inbox = inboxes.get(channel.getSenderChannel());
     return new PeerLink(
-        inbox == null ? mainLoop : inbox.getLoop(),
+        getSendingLoop(channel),
         connector,
         new PeerHello(settings.nodeId(), settings.advertisedAddress(), nodeId, channel),
         address);
+  }
+
+  private ExecutorScheduler getSendingLoop(PeerChannel channel) {
+    if (channel == PeerChannel.INPUT_COPIES) {
+      return copyLoop;
+    }
+    PeerInbox inbox = inboxes.get(channel.getSenderChannel());
+    return inbox == null ? mainLoop : inbox.getLoop();
   }
 
   @Override

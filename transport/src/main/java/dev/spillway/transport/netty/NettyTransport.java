@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 public final class NettyTransport implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 8192;
 
+  /** With fewer cores, a further thread would only add wake-ups. See journal/replica-path.md. */
+  private static final int MIN_CORES_FOR_COPY_LOOP = 3;
+
   private final TransportSettings settings;
   private final Consumer<Throwable> errorHandler;
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
@@ -62,8 +65,10 @@ public final class NettyTransport implements AutoCloseable {
             tls == null ? null : TlsSettings.createClientContext(tls.caFile()),
             new ReflectiveChannelFactory<>(EventLoops.getChannelClass()));
     mainLoop = startLoop("main-loop");
+    ExecutorScheduler copyLoop =
+        Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_COPY_LOOP ? startLoop("copy-sender") : mainLoop;
     peerNetwork =
-        new NettyPeerNetwork(settings, mainLoop, connector, new TransportMetrics(registry));
+        new NettyPeerNetwork(settings, mainLoop, copyLoop, connector, new TransportMetrics(registry));
   }
 
   public Scheduler getMainLoop() {
