@@ -165,7 +165,7 @@ final class LeaderLink {
     slot.proposal = Proposal.create(slot.id, command);
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      environment.mainLoop().executeUrgently(this::flushProposals);
+      environment.mainLoop().execute(this::flushProposals);
     }
   }
 

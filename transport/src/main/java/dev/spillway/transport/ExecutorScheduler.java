@@ -1,7 +1,5 @@
 package dev.spillway.transport;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Future;
@@ -23,10 +21,6 @@ public final class ExecutorScheduler implements Scheduler {
 
   private final ScheduledExecutorService executor;
   private final Consumer<Throwable> errorHandler;
-  private final Queue<Runnable> urgentTasks = new ConcurrentLinkedQueue<>();
-
-  /** Whether a call of {@link #runGuarded} is in progress. Only this scheduler's thread uses it. */
-  private boolean isInTask;
 
   /** {@code errorHandler} receives what a task throws; in production it halts the process. */
   public ExecutorScheduler(ScheduledExecutorService executor, Consumer<Throwable> errorHandler) {
@@ -61,13 +55,6 @@ public final class ExecutorScheduler implements Scheduler {
     }
   }
 
-  /** Runs {@code task} when the current task or message ends. The empty one wakes an idle thread. */
-  @Override
-  public void executeUrgently(Runnable task) {
-    urgentTasks.add(task);
-    execute(() -> {});
-  }
-
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     try {
@@ -90,23 +77,8 @@ public final class ExecutorScheduler implements Scheduler {
     schedule(intervalNanos - Math.floorMod(wallNanos + TICK_LEAD_NANOS, intervalNanos), task);
   }
 
-  /** Runs {@code task} at once, and then the urgent tasks. The caller must be on this scheduler's thread. */
+  /** Runs {@code task} at once. The caller must be on this scheduler's thread. */
   public void runGuarded(Runnable task) {
-    if (isInTask) {
-      runWithErrorHandler(task);
-      return;
-    }
-    isInTask = true;
-    try {
-      for (Runnable next = task; next != null; next = urgentTasks.poll()) {
-        runWithErrorHandler(next);
-      }
-    } finally {
-      isInTask = false;
-    }
-  }
-
-  private void runWithErrorHandler(Runnable task) {
     try {
       task.run();
     } catch (Throwable error) {

@@ -10,14 +10,6 @@ import java.util.concurrent.TimeUnit;
 public interface Scheduler extends Executor {
   Cancellable schedule(long delayNanos, Runnable task);
 
-  /**
-   * As {@link #execute}, for a step that a result waits for. It may overtake the tasks and messages
-   * that are queued, but no earlier task of this method.
-   */
-  default void executeUrgently(Runnable task) {
-    execute(task);
-  }
-
   /** As {@link #schedule}, for a task that syncs a file. The simulator adds the disk's delay. */
   default Cancellable scheduleBlocking(long delayNanos, Runnable task) {
     return schedule(delayNanos, task);

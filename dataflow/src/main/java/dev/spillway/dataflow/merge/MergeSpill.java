@@ -223,7 +223,7 @@ final class MergeSpill {
         .execute(
             () -> {
               boolean isSorted = tryWriteRuns(table::limitFanIn) && sortRuns.test(table);
-              context.mainLoop().executeUrgently(() -> finishSort(isSorted, sortRuns, onReady));
+              context.mainLoop().execute(() -> finishSort(isSorted, sortRuns, onReady));
             });
   }
 

@@ -421,7 +421,7 @@ final class MergeTable {
       do {
         encodedChunks.add(encoder.encodeChunk(chunkBytes));
       } while (!encodedChunks.getLast().isLast());
-      context.mainLoop().executeUrgently(() -> consumer.accept(table));
+      context.mainLoop().execute(() -> consumer.accept(table));
     }
   }
 

@@ -99,7 +99,7 @@ public final class ComputeQueue {
     }
 
     /**
-     * Runs {@code work}, and then {@code callback} as an urgent task of the main loop.
+     * Runs {@code work}, and then {@code callback} as a task of the main loop.
      *
      * @param maxInlineBytes the work runs inline only if the table is smaller than this
      */
@@ -109,7 +109,7 @@ public final class ComputeQueue {
           () -> {
             if (!isAbandoned) {
               T result = work.get();
-              mainLoop.executeUrgently(() -> runUnlessClosed(() -> callback.accept(result)));
+              mainLoop.execute(() -> runUnlessClosed(() -> callback.accept(result)));
             }
           });
     }

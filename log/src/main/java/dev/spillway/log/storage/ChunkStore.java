@@ -146,7 +146,7 @@ public final class ChunkStore {
    * slackNanos}. Input uses that time to wait for the other chunks of its round.
    */
   public void write(DiskRecord chunk, long slackNanos, Runnable onDurable) {
-    append(chunk, slackNanos, () -> environment.mainLoop().executeUrgently(onDurable));
+    append(chunk, slackNanos, () -> environment.mainLoop().execute(onDurable));
   }
 
   /**

@@ -39,8 +39,7 @@ final class PeerInbox {
       return false;
     }
     pendingBytes.addAndGet(length);
-    // A message from a socket does not wait for the queued tasks either.
-    scheduler.executeUrgently(
+    scheduler.execute(
         () -> {
           pendingBytes.addAndGet(-length);
           listener.onMessage(senderId, message);

@@ -22,7 +22,6 @@ public final class SimulatedScheduler implements Scheduler {
   private final StallSchedule stalls = new StallSchedule();
   private final StallSchedule computeStalls = new StallSchedule();
   private final ArrayDeque<Runnable> readyTasks = new ArrayDeque<>();
-  private final ArrayDeque<Runnable> urgentTasks = new ArrayDeque<>();
   private final Runnable nextTaskEvent = this::runNextTask;
   private boolean isNextTaskScheduled;
 
@@ -47,15 +46,6 @@ public final class SimulatedScheduler implements Scheduler {
   public void execute(Runnable task) {
     if (process.isAlive()) {
       readyTasks.add(task);
-      scheduleNextTask();
-    }
-  }
-
-  @Override
-  public void executeUrgently(Runnable task) {
-    if (process.isAlive()) {
-      urgentTasks.add(task);
-      readyTasks.addFirst(() -> urgentTasks.remove().run());
       scheduleNextTask();
     }
   }
@@ -137,7 +127,6 @@ public final class SimulatedScheduler implements Scheduler {
     hasCpu = false;
     if (!process.isAlive()) {
       readyTasks.clear();
-      urgentTasks.clear();
     } else if (!isBlocked()) {
       time.setRunningProcess(process);
       try {
