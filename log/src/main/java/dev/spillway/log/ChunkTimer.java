@@ -42,6 +42,8 @@ final class ChunkTimer {
    */
   long computeNextSealNanos() {
     long earliestNanos = clock.getMonotonicNanos() + intervalNanos / 4;
-    return earliestNanos + Math.floorMod(-(earliestNanos + offsetNanos), intervalNanos);
+    long nextNanos = earliestNanos + Math.floorMod(-(earliestNanos + offsetNanos), intervalNanos);
+    long phaseNanos = Math.floorMod(nextNanos + offsetNanos, TimeUnit.SECONDS.toNanos(1));
+    return nextNanos + Math.max(0, TimeUnit.MILLISECONDS.toNanos(60) - phaseNanos);
   }
 }
