@@ -42,8 +42,6 @@ final class ChunkTimer {
    */
   long computeNextSealNanos() {
     long earliestNanos = clock.getMonotonicNanos() + intervalNanos / 4;
-    long nextNanos = earliestNanos + Math.floorMod(-(earliestNanos + offsetNanos), intervalNanos);
-    long phaseNanos = Math.floorMod(nextNanos + offsetNanos, TimeUnit.SECONDS.toNanos(1));
-    return nextNanos + Math.max(0, TimeUnit.MILLISECONDS.toNanos(60) - phaseNanos);
+    return earliestNanos + Math.floorMod(-(earliestNanos + offsetNanos), intervalNanos);
   }
 }
