@@ -105,7 +105,9 @@ public final class ReplicatedLog {
     ResponseMonitor monitor = new ResponseMonitor(environment.clock());
     chunkProtocol =
         new ChunkProtocol(nodeId, environment.network(), store, monitor, new ChunkReplies());
-    replicator = new ChunkReplicator(config, environment, chunkProtocol, monitor, this::getLeaderId, this::getState);
+    replicator =
+        new ChunkReplicator(
+            config, environment, chunkProtocol, monitor, this::getLeaderId, this::getState);
     fetcher = new ChunkFetcher(nodeId, environment, chunkProtocol, monitor, this::getState);
     confirmations = new CopyConfirmations(chunkProtocol);
     repair =

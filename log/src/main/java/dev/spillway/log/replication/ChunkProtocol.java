@@ -1,6 +1,5 @@
 package dev.spillway.log.replication;
 
-import java.util.OptionalLong;
 import dev.spillway.codec.Format;
 import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
@@ -18,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**

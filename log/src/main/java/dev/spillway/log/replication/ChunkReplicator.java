@@ -1,7 +1,5 @@
 package dev.spillway.log.replication;
 
-import java.util.OptionalLong;
-import java.util.function.IntSupplier;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.state.SequencerState;
@@ -20,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -136,7 +136,9 @@ public final class ChunkReplicator {
     }
     if (isInput(transfer) && !isQueuedBehindBacklog(transfer) && latencies.tryStartProbe()) {
       selectTargets(transfer, monitor::isLate, PROBED_PEER_COUNT).stream()
-          .filter(nodeId -> nodeId != localId && !latencies.hasMean(nodeId) && monitor.isProbeDue(nodeId))
+          .filter(
+              nodeId ->
+                  nodeId != localId && !latencies.hasMean(nodeId) && monitor.isProbeDue(nodeId))
           .findFirst()
           .ifPresent(transfer.waiting::add);
     }
@@ -266,7 +268,11 @@ public final class ChunkReplicator {
 
   private WriteTargets getTargets(Transfer transfer) {
     return new WriteTargets(
-        state.get(), localId, nodeId -> estimateLoad(nodeId, transfer), transfer.stored, transfer.waiting);
+        state.get(),
+        localId,
+        nodeId -> estimateLoad(nodeId, transfer),
+        transfer.stored,
+        transfer.waiting);
   }
 
   /**
@@ -282,7 +288,8 @@ public final class ChunkReplicator {
             && transfer.chunk.getSize() > maxEagerCopyBytes
             && getRequiredCopyCount() == ChunkDescriptor.REPLICA_COUNT;
     return Math.max(0, monitor.getPendingCount(nodeId) - NORMAL_PENDING_COUNT)
-        + latencies.computeRank(nodeId, otherId -> placement.isSameZone(localId, otherId) == isInLocalZone)
+        + latencies.computeRank(
+            nodeId, otherId -> placement.isSameZone(localId, otherId) == isInLocalZone)
         + (isSparedLeader ? 1 : 0);
   }
 

@@ -1,10 +1,10 @@
 package dev.spillway.log.replication;
 
-import java.util.OptionalLong;
 import dev.spillway.transport.Clock;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -73,7 +73,8 @@ public final class ResponseMonitor {
   void recordRequest(int nodeId, long chunkId, int length) {
     long nowNanos = clock.getMonotonicNanos();
     Peer peer = getPeer(nodeId, nowNanos);
-    peer.requestsByChunk.putIfAbsent(chunkId, new Request(nowNanos, nowNanos + getTimeoutNanos(length)));
+    peer.requestsByChunk.putIfAbsent(
+        chunkId, new Request(nowNanos, nowNanos + getTimeoutNanos(length)));
     peer.lastRequestNanos = nowNanos;
   }
 
@@ -86,7 +87,8 @@ public final class ResponseMonitor {
       return OptionalLong.empty();
     }
     peer.lastAnswerNanos = nowNanos;
-    peer.lateUntilNanos = nowNanos - request.deadlineNanos() > 0 ? nowNanos + MEMORY_NANOS : nowNanos;
+    peer.lateUntilNanos =
+        nowNanos - request.deadlineNanos() > 0 ? nowNanos + MEMORY_NANOS : nowNanos;
     return OptionalLong.of(nowNanos - request.startNanos());
   }
 

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the nodes to which node {@code localId} sends one chunk, by their health and by the
- * {@link PlacementPolicy}. Those are its successors in the ring, unless they are busier
- * than other nodes. A saturated node therefore gets only as many copies as it can store.
+ * {@link PlacementPolicy}. Those are its successors in the ring, unless they are busier than other
+ * nodes. A saturated node therefore gets only as many copies as it can store.
  *
  * @param estimatePeerLoad returns 0 for a peer that answers promptly, and more for a busier one
  * @param storedIds the nodes that have synced the chunk
@@ -113,8 +113,7 @@ record WriteTargets(
   private int estimateLoad(Member member) {
     return member.nodeId() == localId
         ? 0
-        : estimatePeerLoad.applyAsInt(member.nodeId())
-            + (Member.WARM_STEP - member.rampStep());
+        : estimatePeerLoad.applyAsInt(member.nodeId()) + (Member.WARM_STEP - member.rampStep());
   }
 
   private boolean isWritable(Member member) {

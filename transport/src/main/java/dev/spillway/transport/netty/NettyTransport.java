@@ -66,9 +66,12 @@ public final class NettyTransport implements AutoCloseable {
             new ReflectiveChannelFactory<>(EventLoops.getChannelClass()));
     mainLoop = startLoop("main-loop");
     ExecutorScheduler copyLoop =
-        Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_COPY_LOOP ? startLoop("copy-sender") : mainLoop;
+        Runtime.getRuntime().availableProcessors() >= MIN_CORES_FOR_COPY_LOOP
+            ? startLoop("copy-sender")
+            : mainLoop;
     peerNetwork =
-        new NettyPeerNetwork(settings, mainLoop, copyLoop, connector, new TransportMetrics(registry));
+        new NettyPeerNetwork(
+            settings, mainLoop, copyLoop, connector, new TransportMetrics(registry));
   }
 
   public Scheduler getMainLoop() {

@@ -77,9 +77,10 @@ final class EntryFeed {
     return encode(List.of());
   }
 
-  /** {@code entryCount} includes {@code entry}. */
-  void sendEntry(ByteBuffer entry, long entryCount) {
-    sendToAll(encode(entryCount, List.of(entry), Optional.empty()));
+  void sendLatestEntry() {
+    long previousCount = replica.getState().getEntryCount() - 1;
+    sendToAll(
+        encode(replica.getStateMachine().getHistory().findAfter(previousCount).orElse(List.of())));
   }
 
   void sendStatusIfIdle(long idleMillis) {

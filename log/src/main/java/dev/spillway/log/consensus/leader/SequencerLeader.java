@@ -1,6 +1,5 @@
 package dev.spillway.log.consensus.leader;
 
-import java.nio.ByteBuffer;
 import dev.spillway.log.config.LogConfig;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.health.NodeSession;
@@ -94,7 +93,7 @@ public final class SequencerLeader {
 
   public void start(List<EarlyHeartbeats.Received> earlyHeartbeats) {
     LOGGER.info("node {} leads the sequencer in term {}", config.nodeId(), term);
-    replica.getStateMachine().setOnCommitted(this::onCommitted);
+    replica.getStateMachine().setOnApplied(this::onApplied);
     updatePeerAddresses();
     replica.getElections().getDetector().transferSilence(sessions);
     replica
@@ -209,10 +208,10 @@ public final class SequencerLeader {
     }
   }
 
-  private void onCommitted(ByteBuffer entry, long entryCount) {
+  private void onApplied() {
     if (replica.isLeader(term)) {
       updatePeerAddresses();
-      feed.sendEntry(entry, entryCount);
+      feed.sendLatestEntry();
     }
   }
 

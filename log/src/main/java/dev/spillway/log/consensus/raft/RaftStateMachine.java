@@ -1,8 +1,5 @@
 package dev.spillway.log.consensus.raft;
 
-import dev.spillway.log.state.StateListener;
-import dev.spillway.log.state.command.SequencerEntry;
-import java.util.function.ObjLongConsumer;
 import dev.spillway.codec.Release;
 import dev.spillway.log.config.LogEnvironment;
 import dev.spillway.log.consensus.raft.StateEncoder.EncodedState;
@@ -30,7 +27,7 @@ public final class RaftStateMachine implements StateMachine {
   private SequencerState state = new SequencerState();
   private OptionalLong clockOffsetMillis = OptionalLong.empty();
   private Optional<EncodedState> preparedState = Optional.empty();
-  private ObjLongConsumer<ByteBuffer> onCommitted = (_, _) -> {};
+  private Runnable onApplied = () -> {};
   private boolean hasFailed;
 
   RaftStateMachine(
@@ -60,12 +57,8 @@ public final class RaftStateMachine implements StateMachine {
     return clockOffsetMillis;
   }
 
-  /**
-   * {@code onCommitted} receives each entry, and the entry count after it. An entry that has only
-   * chunks changes no member, and is passed before it is applied, so that nodes need not wait.
-   */
-  public void setOnCommitted(ObjLongConsumer<ByteBuffer> onCommitted) {
-    this.onCommitted = onCommitted;
+  public void setOnApplied(Runnable onApplied) {
+    this.onApplied = onApplied;
   }
 
   /** Gives {@code callback} the present state later, unless the replica has stopped by then. */
@@ -125,12 +118,7 @@ public final class RaftStateMachine implements StateMachine {
   }
 
   private void applyEntry(long commitIndex, ByteBuffer entry) {
-    SequencerEntry decoded = SequencerEntry.decode(entry);
-    boolean hasOnlyChunks = decoded.hasOnlyChunks();
-    if (hasOnlyChunks) {
-      onCommitted.accept(entry, state.getEntryCount() + 1);
-    }
-    state.apply(decoded, StateListener.NONE);
+    state.applyEncoded(entry);
     state.checkLevelNotAbove(release);
     history.add(state.getEntryCount(), entry);
     encoder.apply(entry);
@@ -139,9 +127,7 @@ public final class RaftStateMachine implements StateMachine {
     }
     clockOffsetMillis =
         OptionalLong.of(state.getTimeMillis() - environment.clock().getMonotonicMillis());
-    if (!hasOnlyChunks) {
-      onCommitted.accept(entry, state.getEntryCount());
-    }
+    onApplied.run();
   }
 
   @Override

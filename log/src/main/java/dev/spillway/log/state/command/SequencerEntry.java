@@ -30,13 +30,4 @@ public record SequencerEntry(int version, long timeMillis, List<Proposal> propos
     WireWriter writer = new WireWriter(capacity).writeByte(version).writeVarLong(timeMillis);
     return writer.writeList(proposals, Proposal::writeTo).toBuffer();
   }
-
-  /** Returns whether each proposal commits a chunk of input or of a result. */
-  public boolean hasOnlyChunks() {
-    return proposals.stream()
-        .allMatch(
-            proposal ->
-                proposal.id() != ProposalId.LEADER
-                    && ProposalId.getKind(proposal.id()) != ProposalKind.COMMAND);
-  }
 }

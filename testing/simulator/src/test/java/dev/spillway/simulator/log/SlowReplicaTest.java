@@ -1,7 +1,5 @@
 package dev.spillway.simulator.log;
 
-import java.util.stream.IntStream;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ProducerBatch;
@@ -11,10 +9,12 @@ import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.simulator.environment.NetworkConditions;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,7 +120,9 @@ class SlowReplicaTest {
       append();
     }
 
-    assertThat(appendChunks(500)).filteredOn(ids -> !Collections.disjoint(ids, slowIds)).hasSizeLessThan(25);
+    assertThat(appendChunks(500))
+        .filteredOn(ids -> !Collections.disjoint(ids, slowIds))
+        .hasSizeLessThan(25);
 
     slowIds.forEach(nodeId -> cluster.network.setInputDelayNanos(nodeId, 0));
     assertThat(appendChunks(300).getLast()).contains(getLog(1).getNodeId(), getLog(2).getNodeId());
@@ -131,7 +133,8 @@ class SlowReplicaTest {
     int leaderId = cluster.getAnyLog().getLeaderId();
     originId = Math.floorMod(leaderId - 1, NODE_COUNT);
 
-    assertThat(appendChunks(50)).allSatisfy(ids -> assertThat(ids).hasSize(3).doesNotContain(leaderId));
+    assertThat(appendChunks(50))
+        .allSatisfy(ids -> assertThat(ids).hasSize(3).doesNotContain(leaderId));
   }
 
   @Test
