@@ -179,7 +179,7 @@ With three nodes on three cores, C2 at `nice` 6 got 300 to 440 ms per second, an
 | Burst p99, ms | 7,062 / 9,667 / 8,098 | 1,334 / 432 / 158 |
 | A million rows, on a busy host: p99, ms | 820 / 786 / 758 | 741 / 1,064 / 1,147 |
 
-Every shared `fraud` run had much more steal time, so its rows show no gain, and the last row is a loss in two runs of three. The rule is unchanged until a quiet machine has compared the two.
+Every shared `fraud` run had much more steal time, so its rows show no gain, and the last row is a loss in two runs of three. [A later pair](replica-path.md#one-machine) showed the same gain, and no loss with a million rows, so one-core nodes are now pinned.
 
 ## On a quiet machine
 

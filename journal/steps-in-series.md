@@ -88,6 +88,8 @@ A quorum gains less than we expected, because every replica is also an owner. A 
 
 ## Not built
 
+[A later trace](replica-path.md) found more time in queues than in these steps.
+
 **Sequencing a chunk while it is replicated** would save one round trip and one sync, twice: 6 of the floor of 48, and about 20 on the reference cluster. We found no form without one of these costs:
 
 | Form | Cost |
