@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Snapshots of the sequencer](snapshots.md)
 - [The internal transport](transport.md)
 - [Hedged chunk reads and writes, and the late third copy](chunk-hedging.md)
+- [The path of a copy, and the choice of replicas](replica-path.md)
 - [Delay with many retained chunks](retained-chunks.md)
 - [Retention per stream](retention.md)
 - [Clock steps](clock-steps.md)
@@ -49,6 +50,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The scaler](scaler.md)
 - [The onset of a burst](onset.md)
+- [Resident executors on a saturated node](saturated-nodes.md)
 - [The last tasks of a window](last-tasks.md)
 - [Hedging and poison records](hedging.md)
 - [Shared workers](shared-workers.md)
@@ -128,6 +130,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The burst on separate machines](separate-machines.md)
 - [The hedged design on separate machines](hedged-cluster-runs.md)
 - [The delay of long windows on one core per node](sellers-delay.md)
+- [The harder target](harder-target.md)
 - [Variants and wider queries](width.md)
 - [What 256 nodes would need](scale-simulation.md)
 - [Nexmark](nexmark.md)
