@@ -48,13 +48,30 @@ class FeatureLevelTest {
   }
 
   @Test
+  void nodeThatGoesBackDuringTheCommitStopsAndLosesNothing() {
+    LogCluster cluster = new LogCluster(3, 5);
+    Release next = upgradeNodes(cluster);
+    int nodeId = (cluster.getAnyLog().getLeaderId() + 1) % 3;
+    cluster.cutPower(nodeId);
+    var isCommitted = cluster.getAnyLog().submit(new Command.SetFeatureLevel(next.maxLevel()));
+    cluster.releases.remove(nodeId);
+    cluster.start(nodeId);
+    SimulatedProcess oldProcess = cluster.processes.get(nodeId);
+    oldProcess.expectFailure(
+        failure -> String.valueOf(failure.getMessage()).endsWith("install a newer release"));
+
+    assertThat(cluster.await(isCommitted)).isTrue();
+
+    cluster.waitUntil(() -> !oldProcess.isAlive());
+    restartNode(cluster, nodeId, next);
+    cluster.append(2);
+    cluster.assertNothingLost();
+  }
+
+  @Test
   void nodeWithoutTheEarlierLevelReplaysItsEntries() {
     LogCluster cluster = new LogCluster(3, 4);
-    int nextLevel = Release.CURRENT.maxLevel() + 1;
-    for (int nodeId : cluster.seeds.keySet()) {
-      restartNode(cluster, nodeId, new Release("next", nextLevel - 1, nextLevel));
-      cluster.append(2);
-    }
+    int nextLevel = upgradeNodes(cluster).maxLevel();
     assertThat(cluster.await(cluster.getAnyLog().submit(new Command.SetFeatureLevel(nextLevel))))
         .isTrue();
 
@@ -86,6 +103,15 @@ class FeatureLevelTest {
     assertThatThrownBy(() -> cluster.runForMillis(10_000))
         .hasMessageContaining("the cluster is at feature level " + newerLevel)
         .hasMessageContaining("install a newer release");
+  }
+
+  private static Release upgradeNodes(LogCluster cluster) {
+    Release next = new Release("next", Release.CURRENT.minLevel(), Release.CURRENT.maxLevel() + 1);
+    for (int nodeId : cluster.seeds.keySet()) {
+      restartNode(cluster, nodeId, next);
+      cluster.append(2);
+    }
+    return next;
   }
 
   private static void restartNode(LogCluster cluster, int nodeId, Release release) {
