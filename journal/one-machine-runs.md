@@ -25,3 +25,11 @@ is probably the second synced copy and the sequencer's commit, which Kafka does 
 
 With both systems at once on separate cores, `counts` at 800,000 events/s cost 1.96 / 2.13 / 1.97 CPU-seconds per million events, before the options against uncommon traps. Its p99 was then
 259 / 579 / 457 ms against Flink's 246 / 278 / 298, with late acknowledgements. Without Kafka on the machine it was 135 / 121 / 124.
+
+## 0.7.0 beside Flink
+
+[The figures](../docs/performance.md#one-machine-beside-flink) are of `cdb8c1c0`, on a quiet host. The burst p99 was 150 / 111 / 111 against Flink's 142 / 93 / 123, so it is still not below it in each run.
+The median windows are equal or shorter. The acknowledgement p99 is 17 to 19 ms longer, and the worst window was the burst's first in two runs.
+
+`counts` cost 2.23 to 2.28 CPU-seconds per million events, against 1.92 to 2.17 in the earlier table, which timed the systems separately. With Kafka on the same disk, its acknowledgements were late again.
+Uniform and string keys had a p99 of 418 and 429, against 255 and 324 to 358 in that table, and 2,000 producers 605 against 356 to 411. These are single runs on another host, and the builds did not alternate, so a regression is neither shown nor excluded.
