@@ -116,7 +116,8 @@ public final class Watermark {
    *
    * @param previousMillis the time of the previous entry
    * @param isDisrupted whether producers may have been unable to write since then
-   * @param maxMillis the highest value that the table's views allow now
+   * @param maxMillis the highest value that the table's views allow now. It delays the first
+   *     watermark instead of lowering it
    */
   public void update(
       WatermarkDefinition definition,
@@ -146,7 +147,12 @@ public final class Watermark {
       mode = backlog.isPending() ? Mode.BACKLOG : isIdle ? Mode.IDLE : Mode.EVENT_TIME;
     }
     targetMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
-    millis = Math.max(millis, Math.min(maxMillis, targetMillis - definition.delayMillis()));
+    long nextMillis = targetMillis - definition.delayMillis();
+    // Views start at the first watermark, and maxMillis is near the epoch if it was estimated
+    // before any event time was known.
+    if (millis > 0 || nextMillis <= maxMillis) {
+      millis = Math.max(millis, Math.min(maxMillis, nextMillis));
+    }
   }
 
   private long getGreatestUntil(long nowMillis) {

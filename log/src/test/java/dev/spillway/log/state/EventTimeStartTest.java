@@ -1,0 +1,141 @@
+package dev.spillway.log.state;
+
+import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.spillway.engine.eventtime.EventTimes;
+import dev.spillway.engine.eventtime.EventTimes.StepCount;
+import dev.spillway.engine.eventtime.StepSummary;
+import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.DataType;
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.OutputId;
+import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.WatermarkDefinition;
+import dev.spillway.engine.plan.Window;
+import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalKind;
+import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.window.DeadLetterWindow;
+import dev.spillway.log.state.window.EventSteps;
+import dev.spillway.log.state.window.PendingInterval;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first window of views by event time, if the catalog changes before any time is known. */
+class EventTimeStartTest {
+  private static final int VIEW_ID = 2;
+  private static final int ADDED_VIEW_ID = 3;
+  private static final long EVENT_MILLIS = 900_000;
+  private static final long DELAY_MILLIS = 2000;
+  private static final Expression TIME = new Expression.Literal(DataType.TIMESTAMP, 0L);
+  private static final TableDefinition TABLE =
+      new TableDefinition(
+          TABLE_ID,
+          "events",
+          "",
+          false,
+          SequencerFixture.TABLE.epochUnit(),
+          List.of(),
+          List.of(),
+          Optional.empty(),
+          Optional.of(new WatermarkDefinition("time", TIME, DELAY_MILLIS, 60_000)));
+
+  private final SequencerFixture fixture = new SequencerFixture();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void provisionalStartIsNotTheFirstWatermark(boolean isReplacement) {
+    setViews(createView(VIEW_ID, List.of()));
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
+    if (isReplacement) {
+      setViews(createView(VIEW_ID, List.of(Expression.Literal.TRUE)));
+    } else {
+      setViews(createView(VIEW_ID, List.of()), createView(ADDED_VIEW_ID, List.of()));
+    }
+
+    fixture.applyAsLeader(new Command.ReportEventTime(TABLE_ID, EVENT_MILLIS));
+    commitInput();
+
+    assertThat(fixture.getPublished(VIEW_ID)).isEmpty();
+    assertThat(getSteps(VIEW_ID).getOutput().getNextWindowStart())
+        .isEqualTo(EVENT_MILLIS - DELAY_MILLIS);
+    assertThat(getSteps(VIEW_ID).getCounts(EVENT_MILLIS).recordCount()).isEqualTo(1);
+  }
+
+  /** Commits the collectors and then the dead letters of the one record that is pending. */
+  private void commitInput() {
+    fixture.runFor(Duration.ofSeconds(1));
+    EventTimes times = new EventTimes(EVENT_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(EVENT_MILLIS, 1, 0)));
+    for (boolean isCollector : List.of(true, false)) {
+      for (PendingInterval interval : fixture.state.getWindows().listIncompleteIntervals()) {
+        if (!interval.getSlices().isEmpty()
+            && interval instanceof DeadLetterWindow != isCollector) {
+          commitResults(interval, times);
+        }
+      }
+    }
+    fixture.runFor(Duration.ofSeconds(1));
+  }
+
+  private void commitResults(PendingInterval interval, EventTimes times) {
+    for (int group = 0; group < interval.getResultGroupCount(); group++) {
+      ResultHeader header =
+          new ResultHeader(
+              interval.getId(),
+              group,
+              0,
+              true,
+              0,
+              1,
+              0,
+              0,
+              0,
+              0,
+              Optional.of(StepSummary.EMPTY.withEventTimes(times)),
+              List.of());
+      fixture.apply(
+          List.of(
+              Proposal.create(
+                  fixture.allocateId(ProposalKind.RESULT),
+                  new Command.CommitResult(header, Optional.empty()))));
+    }
+  }
+
+  private EventSteps getSteps(int viewId) {
+    return fixture
+        .state
+        .getWindows()
+        .findEventSteps(OutputId.decode(viewId))
+        .orElseThrow();
+  }
+
+  private void setViews(ViewDefinition... views) {
+    fixture.applyAsLeader(
+        new Command.UpdateCatalog(
+            fixture.state.getCatalogVersion(),
+            new Catalog(99, List.of(TABLE), List.of(views), List.of())));
+  }
+
+  private static ViewDefinition createView(int id, List<Expression> groupKeys) {
+    return new ViewDefinition(
+        id,
+        "view" + id,
+        "",
+        TABLE_ID,
+        Window.tumble(1000).withEventTime(Optional.of(TIME)),
+        Optional.empty(),
+        Expression.Literal.TRUE,
+        groupKeys,
+        List.of(),
+        Expression.Literal.TRUE,
+        Optional.empty(),
+        List.of());
+  }
+}
