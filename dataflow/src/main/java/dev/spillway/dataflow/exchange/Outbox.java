@@ -176,6 +176,8 @@ public final class Outbox {
       if (sentMillis == null || context.getMonotonicMillis() - sentMillis >= MIN_RESEND_MILLIS) {
         context.metrics().resentContributions.inc();
         delivery.add(requesterId, entry);
+        // Unlike a push, an answer is expected, so an early repetition means that it was dropped.
+        entry.sentMillisByNodeId.remove(requesterId);
       }
     }
     delivery.send();

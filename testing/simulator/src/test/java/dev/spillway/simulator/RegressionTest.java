@@ -2,7 +2,6 @@ package dev.spillway.simulator;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.spillway.simulator.checker.InvariantViolation;
 import dev.spillway.simulator.cluster.Fault;
 import dev.spillway.simulator.cluster.Scenario;
 import java.util.EnumSet;
@@ -10,7 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Seeds that once failed; journal/simulator.md explains each. A seed fixes the scenario, but its
@@ -89,9 +87,6 @@ class RegressionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "E1: the suspended merges of collectors commit one after another",
-      withExceptions = InvariantViolation.class)
   void collectorsCatchUpAtTheLeastFlowControlLimit() {
     new Simulation(Scenario.fromSeed(10_000_000_000_339L)).run(null);
   }
