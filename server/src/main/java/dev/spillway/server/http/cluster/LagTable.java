@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 
 /**
@@ -55,16 +56,26 @@ final class LagTable {
    * does not compete with the readers of results for their quota.
    */
   Response createResponse(String contentType, TextWriter writer) {
-    if (charCount > MAX_BUFFERED_CHARS) {
-      return Response.ofStream(contentType, output -> writer.writeText(output::write));
-    }
     StringBuilder text = new StringBuilder();
+    AtomicBoolean isLong = new AtomicBoolean(charCount > MAX_BUFFERED_CHARS);
     try {
-      writer.writeText(text::append);
+      if (!isLong.get()) {
+        writer.writeText(
+            part -> {
+              // A concurrent replaceAll can add any number of entries.
+              if (charCount > MAX_BUFFERED_CHARS) {
+                isLong.set(true);
+              } else {
+                text.append(part);
+              }
+            });
+      }
     } catch (IOException | InterruptedException e) {
       throw new CompletionException(e);
     }
-    return Response.ofBytes(contentType, text.toString().getBytes(StandardCharsets.UTF_8));
+    return isLong.get()
+        ? Response.ofStream(contentType, output -> writer.writeText(output::write))
+        : Response.ofBytes(contentType, text.toString().getBytes(StandardCharsets.UTF_8));
   }
 
   void writeEntries(
