@@ -131,8 +131,9 @@ class EventTimeIT {
     try (LocalCluster cluster =
             LocalCluster.builder(restored).withNodes(1).withOptions("--max-workers", "0").start();
         var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
-      cluster.executeSql(0, "ALTER TABLE sales SET ('scan.watermark.idle-timeout' = '2s')");
+      // The sale is sent first, because it would be late once the table is idle.
       producer.send(new ProducerRecord<>("sales", addSale(startMillis + 90_100))).get();
+      cluster.executeSql(0, "ALTER TABLE sales SET ('scan.watermark.idle-timeout' = '2s')");
 
       VIEWS.forEach(view -> checkWindows(readWindows(cluster, view, startMillis + 95_000)));
     }
