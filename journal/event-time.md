@@ -59,5 +59,5 @@ about 130 changes between six kinds of view, drops, and paused or killed nodes g
 - A table with a view by event time is cut into 5 slices a second instead of 3, also for its other views.
 - While a start is provisional, for about two seconds, both definitions read the input. An expression that fails in both gives two dead letters.
 - After a restore, a `TUMBLE` step that overlaps the lost time holds only the events that were kept or sent again. `lost_history` is the only sign.
-- Over the flow control limit, a table's merges commit one after another, and each collector has five a second. With the simulator's 200 bytes and seven views, a backlog of 14 s took over 40 s (seed 10000000000339). That is [known issue](../README.md#known-issues) E1. The seed passed with 1,000 bytes.
+- Over the flow control limit, a table's merges commit one after another, and each collector has five a second. That is [known issue](../README.md#known-issues) E1. It was wrongly taken for the only cause of backlogs of over 40 s at the simulator's 200 bytes: see [dropped answers](bugs/dropped-answers-wait-for-a-timeout.md).
   It is not fixed: outside tests that limit is at least `limits.max-memory-bytes`, and any overlap of merges there takes memory that the node lacks.
