@@ -79,7 +79,7 @@ public record LostInput(SequencerState state) {
                 Refusal.forOneNode(
                     table.id(),
                     Refusal.Cause.LOST_DATA,
-                    "table %s: unpublished windows need data that no running node has; start its replicas, or give up those windows with: spillway skip windows %s"
+                    "table %s: unpublished windows need data that no running node has; start its replicas or wait until they respond; only if they are lost permanently, give up those windows with: spillway skip windows %s"
                         .formatted(table.name(), table.name())));
   }
 

@@ -72,7 +72,8 @@ class EventTimeStartTest {
   /** Commits the collectors and then the dead letters of the one record that is pending. */
   private void commitInput() {
     fixture.runFor(Duration.ofSeconds(1));
-    EventTimes times = new EventTimes(EVENT_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(EVENT_MILLIS, 1, 0)));
+    EventTimes times =
+        new EventTimes(EVENT_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(EVENT_MILLIS, 1, 0)));
     for (boolean isCollector : List.of(true, false)) {
       for (PendingInterval interval : fixture.state.getWindows().listIncompleteIntervals()) {
         if (!interval.getSlices().isEmpty()
@@ -109,11 +110,7 @@ class EventTimeStartTest {
   }
 
   private EventSteps getSteps(int viewId) {
-    return fixture
-        .state
-        .getWindows()
-        .findEventSteps(OutputId.decode(viewId))
-        .orElseThrow();
+    return fixture.state.getWindows().findEventSteps(OutputId.decode(viewId)).orElseThrow();
   }
 
   private void setViews(ViewDefinition... views) {
