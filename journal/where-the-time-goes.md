@@ -240,3 +240,29 @@ One run each, on other clusters unless the row says so. The other journal files 
 2. What does a node of 4 cores spend on `sellers` near its capacity? One machine gives a node one core and a fifth of that rate.
 3. Do the changes that follow hold the main job's limits: in three bursts beside 0.6.0, after a step and faults, and for 300 s?
 4. Do 9, and then 18, nodes of 8 cores hold all views of `fraud` and `sellers` at 333,000 events/s each, and what is late when the leader's zone is lost? One machine carries a tenth of the full rate.
+
+## The fifth table: the end of 0.7.0
+
+The first two questions are answered in [replica-path.md](replica-path.md) and [sellers-delay.md](sellers-delay.md), and the fourth in [harder-target.md](harder-target.md).
+For the third, `89eb53a9` alternated with `648c351e` on one reference cluster, and ran first. The harder target ran at the same time on other machines of the same pool. Every row was exact.
+
+| | 0.6.0 | `648c351e` |
+|---|---|---|
+| Steal time of the two worst nodes, % | Not recorded by its scripts | 3, 2 / 13, 5 / 1, 1 |
+| p50 | 212 / 158 / 163 | 134 / 157 / 131 |
+| p99 | 1,089 / 296 / 366 | 217 / 317 / 187 |
+| p99 of the first 10 s | 1,263 / 345 / 403 | 281 / 219 / 194 |
+| Worst window | 855 / 316 / 320 | 438 / 275 / 141 |
+| Acknowledgement p99 | 302 / 77 / 82 | 79 / 85 / 66 |
+| Nodes' CPU-seconds | 476 / 471 / 474 | 526 / 511 / 504 |
+
+The onset is faster in all three pairs. The whole burst is faster in two, and **slower in the second**, in which one node had 13% steal time. The first run of 0.6.0 was also the first on new machines, whose memory is slow at its first touch, so that pair overstates the gain.
+**The goal of 150 is missed, and the nodes use 6 to 10% more CPU time.** These machines were quiet, so the runs say nothing about starved nodes.
+
+The mean event spends 41 to 45 ms until its acknowledgement, 25 to 31 in the result's copies and commit, 13 to 15 in the merge, 7 to 11 in the exchange, and 26 to 42 in the delivery and its rows.
+The delivery is now as long as the commit, and nothing was changed there. The acknowledgement includes the producer's own linger of up to 20 ms.
+
+One burst of 300 s on the same machines had a p50 of 122 and a p99 of 173, so the first minute is the slowest. A first attempt failed at its start, again because an option was given twice.
+
+A step with three faults gave 625 for the step, 547 for the killed workers, 289 for the stalled leader and 411 for the killed one, and a p99 of 602. Two runs of experimental builds with 16 kills of all workers each had 430 to 611 and 429 to 759 for the first window after a kill, and 655 and 631 for the step.
+A step has no earlier second in which workers could start, so its first window holds the injected start delay of up to 300 ms, the JVM's start and the cold model.

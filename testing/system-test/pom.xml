@@ -11,7 +11,7 @@
 
   <properties>
     <!-- Test classes that run at once: one per six cores. Each has its own cluster and ports. -->
-    <system-test.fork-count>0.2C</system-test.fork-count>
+    <system-test.fork-count>0.17C</system-test.fork-count>
   </properties>
 
   <dependencies>
