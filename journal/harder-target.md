@@ -78,6 +78,32 @@ The repair, which starts 10 s later, shows in no window beyond 325. The 1,667 su
 
 The full run has five times the state per node. So afterwards the new standbys of a node were put on one thread, and a cold reader prefetches up to 512 small chunks instead of 48. Neither is measured by itself.
 
+## The full run
+
+`648c351e` on 18 nodes with `-Xms8g`, 48 worker hosts, 14 generators with 252 producers, and one subscriber with four consumers per view. 600 s of normal load came first, and the zone was lost after 303 s of the burst.
+**All 2.13 billion events and 139 million rows were exact, and nothing was refused. Both limits of delay are missed.**
+
+| | p50 | p99 | Worst window | Acknowledgement p99 | Keyed subscribers' p99 after the window's end |
+|---|---|---|---|---|---|
+| First 10 s | 519 | 859 | 713 | 158 | 522 |
+| Until the loss | 295 | **733** | 778 | 143 | 586 |
+| After it | 791 | 2,361 | **2,298** | 615 | 1,810 |
+
+There were at most 322 workers. Nodes were half idle before the loss, with the main loop at half a core, and 16 to 22% idle in the 5 s after it. After the start, no collection paused for over 71 ms.
+
+**Until the loss,** six views had a p99 of 424 to 486. Those of `show_audience`, `bestsellers`, `seller_totals` and `product_stats` were 515, 564, 690 and 727.
+The slowest 1% spent 432 ms between a view's first and last row, of 237,000 in a window. For `product_stats` that time had a median of 141 in the first 38 s, while the subscriber's machine had 11% steal time, and of 61 to 69 afterwards.
+Those 38 s have 13 of the 19 windows above 500. The run does not tell that machine, which also served 10,000 streams, from the nodes that served it.
+
+**After the loss,** one window was above 2 s, and only in `bestsellers`. The other views had it after 1,273 to 1,592. Its recomputation took 800, and then the merge of the new ranking node 934, probably in its first join, whose rounds are in series.
+The next windows took 1,592, 1,783, 1,560, 1,225 and 1,221. From 12 s after the loss, when the repair ran, four more took 1,004 to 1,146.
+
+Not tried, in the order of their expected gain:
+
+1. Ask all segments for a key at once, instead of one after another.
+2. Put the keyed subscribers on another machine than the Kafka consumers.
+3. Slow the repair while windows are late.
+
 ## The merge of 4.8 s
 
 An [earlier run](where-the-time-goes.md) of `sellers` had three windows of `bestsellers` that were 1.3 to 2.9 s later than all other views. Each followed a change of the ranking node, and the one timeline that was recorded puts 2.9 s in that node's merge.
@@ -100,4 +126,5 @@ The second run's check took 68 s. Its helpers had finished after 28, so the one 
 ## Wrong guesses
 
 - We took the slow merge for a load of running state, because only a long view had it. The counters showed one reload in the whole run.
+- After the second run we left the join's rounds in series, because they cost at most 200 ms there. With 18 key groups and a cold cache, they probably decided the full run's worst window.
 - We sized the first run for 19 µs per event.

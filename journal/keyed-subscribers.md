@@ -44,7 +44,16 @@ The aim was to add at most 100 ms, which these runs miss by 3 to 6. Two later ch
 | An event is one buffer with its chunk framing, and a subscriber searches the catalog only after a change | Event-loop CPU per write, in turn on an overloaded machine: 17.8, 18.6 and 19.9 µs against 18.5, 22.5 and 22.4 |
 | A loop of its own accepts connections | Not measured. The resumptions took up to 3.4 s, which fits connection attempts that a full backlog had dropped |
 
-Not tried: an event loop on every core, which would compete with the windows of other views.
+With both, `648c351e` meets the aim at this size. It alternated with an event loop on each of the 8 cores, on a quiet machine:
+
+| | 6 event loops | 8 |
+|---|---|---|
+| Added p50 | 36, 37, 33 | 31, 30, 31 |
+| Added p99 | 91, 91, 82 | 80, 74, 80 |
+| Kafka readers' p99 event delay | 64, 63, 64 | 68, 67, 70 |
+| Worst window when all move to another node | 3,408, 3,877, 3,160 | 3,506, 4,362, 3,906 |
+
+Six stay: eight gain 10 ms here, but cost the other readers 4, and resume more slowly. The loop that accepts connections did not shorten the resumption, so the guess about the backlog was wrong.
 
 - **Wrong guess:** that a write costs 5 µs, so that four event loops would do.
 - With three nodes on one core, 19,000 clients that gave up after 5 s never all connected: each abandoned attempt had already cost its token check. The load's clients wait 20 s for a response; an `EventSource` waits longer.
