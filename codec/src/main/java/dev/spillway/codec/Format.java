@@ -10,8 +10,8 @@ package dev.spillway.codec;
  */
 public enum Format {
   // Stored, and sent between nodes.
-  SEQUENCER_ENTRY("sequencer entry", 3, 9),
-  SEQUENCER_SNAPSHOT("sequencer snapshot", 4, 10),
+  SEQUENCER_ENTRY("sequencer entry", 3, 9, 10),
+  SEQUENCER_SNAPSHOT("sequencer snapshot", 4, 10, 11),
   PLAN("plan", 1, 4),
   DISK_RECORD("disk record", 2, 2),
   CLUSTER_FILE("cluster file", 2, 4),

@@ -13,7 +13,7 @@ public record Release(String version, int minLevel, int maxLevel) {
   public static final int FIRST_LEVEL = 1;
 
   /** See "Add a feature level" in docs/development.md. */
-  public static final Release CURRENT = new Release("0.7.0", FIRST_LEVEL, 1);
+  public static final Release CURRENT = new Release("0.8.0", FIRST_LEVEL, 2);
 
   /** Stands for each release that has registered a node without naming itself. */
   public static final Release WITHOUT_LEVELS = new Release("0.6.0", FIRST_LEVEL, FIRST_LEVEL);

@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 public final class WireWriter {
   private byte[] bytes;
   private int size;
+  private int version;
 
   public WireWriter() {
     this(128);
@@ -18,6 +19,23 @@ public final class WireWriter {
 
   public WireWriter(int initialCapacity) {
     bytes = new byte[initialCapacity];
+  }
+
+  /** Sets what {@link #getVersion} returns. It writes nothing. */
+  public WireWriter setVersion(int formatVersion) {
+    version = formatVersion;
+    return this;
+  }
+
+  /**
+   * Returns the version that the decoder of this output will get from {@link
+   * WireReader#getVersion}. It has no default, so that no writer can ignore the feature level.
+   */
+  public int getVersion() {
+    if (version == 0) {
+      throw new IllegalStateException("the encoding depends on a version, but none is set");
+    }
+    return version;
   }
 
   public WireWriter writeByte(int value) {

@@ -632,7 +632,7 @@ public final class SequencerState {
   public ByteBuffer encodeSnapshot() {
     int version = Format.SEQUENCER_SNAPSHOT.getVersion(featureLevels.getCommittedLevel());
     WireWriter writer = new WireWriter(1 << 12).writeByte(version);
-    writer.writeByte(entryVersion).writeLong(clusterId);
+    writer.setVersion(version - 1).writeByte(entryVersion).writeLong(clusterId);
     writer.writeVarLong(entryCount).writeVarLong(timeMillis).writeVarLong(input.getEventCount());
     expiry.writeTimes(writer);
     writer.writeVarLong(catalogVersion);

@@ -2,6 +2,7 @@ package dev.spillway.log.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Catalog;
@@ -36,10 +37,13 @@ public final class SequencerFixture {
   public static final TableDefinition TABLE =
       new TableDefinition(TABLE_ID, "events", "", false, List.of(), List.of());
 
+  /** Release 0.7.0, whose rules mixed clusters and the replay of old entries still need. */
+  public static final Release LEVEL_1_RELEASE = new Release("0.7.0", 1, 1);
+
   public final SequencerState state = new SequencerState();
   final List<AppendResult> outcomes = new ArrayList<>();
   public long timeMillis = 1_000_000;
-  public int entryVersion = SequencerEntry.VERSION;
+  public int entryVersion;
   private final long[] counters = new long[ProposalKind.COUNT];
   private int incarnation = 1;
 
@@ -47,7 +51,9 @@ public final class SequencerFixture {
     this(Release.CURRENT, views);
   }
 
-  SequencerFixture(Release release, ViewDefinition... views) {
+  /** The cluster has the highest feature level of {@code release}. */
+  public SequencerFixture(Release release, ViewDefinition... views) {
+    entryVersion = Format.SEQUENCER_ENTRY.getVersion(release.maxLevel());
     Address address = new Address("localhost", 1);
     applyAsLeader(new Command.Initialize(1, new ClusterSettings(2, 2, 60_000, 1 << 20), List.of()));
     applyAsLeader(

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The host of one node: a clock and a disk, which outlive the node's process. */
 public final class Machine {
   /** Not {@link Release#CURRENT}, whose version would change each run's fingerprint. */
-  static final Release FIRST_RELEASE =
-      new Release("old", Release.CURRENT.minLevel(), Release.CURRENT.minLevel());
+  static final Release LATEST_RELEASE =
+      new Release("new", Release.CURRENT.minLevel(), Release.CURRENT.maxLevel());
 
   private final World world;
   private final int nodeId;
@@ -22,7 +22,7 @@ public final class Machine {
   private SimulatedDisk disk;
   private @Nullable NodeProcess node;
   private ExecutorDefect executorDefect = ExecutorDefect.NONE;
-  private Release release = FIRST_RELEASE;
+  private Release release = LATEST_RELEASE;
 
   Machine(World world, int nodeId) {
     this.world = world;

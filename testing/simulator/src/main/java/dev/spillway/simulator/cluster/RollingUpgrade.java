@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * release, so a node that is too old must stop by itself, and only then gets the new one.
  */
 public final class RollingUpgrade {
-  private static final Release OLD_RELEASE = Machine.FIRST_RELEASE;
-  private static final int NEW_LEVEL = OLD_RELEASE.maxLevel() + 1;
-  private static final Release NEW_RELEASE = new Release("new", OLD_RELEASE.minLevel(), NEW_LEVEL);
+  private static final Release NEW_RELEASE = Machine.LATEST_RELEASE;
+  private static final int NEW_LEVEL = NEW_RELEASE.maxLevel();
+  private static final Release OLD_RELEASE =
+      new Release("old", NEW_RELEASE.minLevel(), NEW_LEVEL - 1);
   private static final int MAX_COMMAND_INTERVAL_MILLIS = 200;
 
   private final World world;
@@ -29,6 +30,7 @@ public final class RollingUpgrade {
     this.world = world;
     this.cluster = cluster;
     world.history().addChecker(levels);
+    cluster.getMachines().forEach(machine -> machine.setRelease(OLD_RELEASE));
   }
 
   public void start() {
