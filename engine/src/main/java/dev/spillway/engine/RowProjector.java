@@ -6,6 +6,7 @@ import dev.spillway.engine.mirror.PackedRow;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Projection;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -60,7 +61,7 @@ public final class RowProjector {
       long name = cursor.getName();
       for (int index = 0; index < fields.length; index++) {
         if (arena.isSameText(name, names[index])) {
-          cursor.decode(cursor.getValue(), fields[index], 0);
+          decodeField(index);
         }
       }
     }
@@ -69,5 +70,14 @@ public final class RowProjector {
       PackedRow.appendField(packedRow, field);
     }
     return packedRow;
+  }
+
+  /** A value that does not convert fails the events that read it, and leaves the mirror usable. */
+  private void decodeField(int index) {
+    try {
+      cursor.decode(cursor.getValue(), fields[index], 0);
+    } catch (DataException e) {
+      fields[index].setFailure(0, "member " + arena.getString(names[index]) + ": " + e.getReason());
+    }
   }
 }

@@ -89,7 +89,8 @@ final class EpochNumbers {
     int digitStart = start < end && bytes[start] == '-' ? start + 1 : start;
     int integerEnd = skipDigits(bytes, digitStart, end);
     if (integerEnd - digitStart > COMPACT_DATE_LENGTH) {
-      return true;
+      boolean isNegativeYear = digitStart > start && integerEnd < end && bytes[integerEnd] == '-';
+      return !isNegativeYear;
     }
     boolean hasFraction = integerEnd < end && bytes[integerEnd] == '.';
     return unit != EpochUnit.AUTO

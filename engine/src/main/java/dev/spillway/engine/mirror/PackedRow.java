@@ -3,6 +3,7 @@ package dev.spillway.engine.mirror;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.engine.vector.ValueVector;
+import java.nio.charset.StandardCharsets;
 
 /**
  * The form of a row in a mirror: its fields in order, each as a variable-length tag and its bytes.
@@ -10,7 +11,9 @@ import dev.spillway.engine.vector.ValueVector;
  */
 public final class PackedRow {
   private static final int KIND_BITS = 2;
-  private static final int NULL = 0;
+
+  /** NULL, or a failure if it has bytes, which are the reason. */
+  private static final int ABSENT = 0;
 
   /** The zigzag form of a vector's stored value, in little-endian order without leading zeros. */
   private static final int NUMBER = 1;
@@ -24,7 +27,10 @@ public final class PackedRow {
   public static void appendField(ByteArena output, ValueVector field) {
     long value = field.values[0];
     if (field.isAbsent(0)) {
-      appendTag(output, NULL, 0);
+      String reason = field.states[0] == ValueVector.FAILED ? field.getFailure(0) : "";
+      byte[] bytes = reason.getBytes(StandardCharsets.UTF_8);
+      appendTag(output, ABSENT, bytes.length);
+      output.append(bytes);
     } else if (field.isSlice(0)) {
       appendTag(output, field.isText() ? TEXT : WIDE_DECIMAL, ByteArena.getLength(value));
       output.append(field.arena, value);
@@ -61,7 +67,13 @@ public final class PackedRow {
     }
     int length = tag >>> KIND_BITS;
     switch (tag & ((1 << KIND_BITS) - 1)) {
-      case NULL -> result.setNull(row);
+      case ABSENT -> {
+        if (length == 0) {
+          result.setNull(row);
+        } else {
+          result.setFailure(row, result.arena.getString(ByteArena.createSlice(position, length)));
+        }
+      }
       case NUMBER -> {
         long zigzag = Bytes.getWord(bytes, position) & Bytes.getMask(length);
         result.setRaw(row, (zigzag >>> 1) ^ -(zigzag & 1));

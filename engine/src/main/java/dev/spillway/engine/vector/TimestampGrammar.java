@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 /**
  * Parses every date and time of ISO-8601, and the text that databases print. A zone name without an
  * offset is invalid, because its meaning would depend on each machine's time zone database.
+ *
+ * <p>It must read the text of every stored time. Outside the years 0 to 9999, that has a sign.
  */
 final class TimestampGrammar {
   /** Longer than any valid text. */
@@ -19,7 +21,7 @@ final class TimestampGrammar {
   private static final Pattern TIMESTAMP =
       Pattern.compile(
           """
-          (?<year>\\d{4}) -?
+          (?<year> \\d{4} | [+-] \\d{4,9} (?=-) ) -?
           (?: (?<month> \\d\\d | (?<=-) \\d (?=-) ) -? (?<day> \\d\\d | (?<=-) \\d )
             | W(?<week>\\d\\d) -? (?<weekday>\\d) | (?<dayOfYear>\\d{3}) )
           (?: [T\\x20] (?<hour> \\d\\d | \\d (?=:) )
@@ -41,10 +43,12 @@ final class TimestampGrammar {
     try {
       String offset = parts.group("offset");
       long offsetMillis = offset == null ? 0 : ZoneOffset.of(offset).getTotalSeconds() * 1000L;
-      return getDate(parts).toEpochDay() * Timestamps.DAY_MILLIS
-          + getTimeMillis(parts)
-          - (appliesOffset ? offsetMillis : 0);
-    } catch (DateTimeException e) {
+      return getDate(parts)
+          .atStartOfDay()
+          .toInstant(ZoneOffset.UTC)
+          .plusMillis(getTimeMillis(parts) - (appliesOffset ? offsetMillis : 0))
+          .toEpochMilli();
+    } catch (DateTimeException | ArithmeticException e) {
       throw createException(text);
     }
   }
