@@ -1,5 +1,6 @@
 package dev.spillway.sql;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.FunctionDefinition;
@@ -43,7 +44,20 @@ public final class SqlPlanner {
 
   /** CREATE FUNCTION pins its function to {@code jarHashes}. */
   public SqlPlanner(UdfLoader udfs, Supplier<List<String>> jarHashes) {
-    userFunctions = new UserFunctions(udfs, jarHashes);
+    this(new UserFunctions(udfs, jarHashes, Release.CURRENT.maxLevel()));
+  }
+
+  private SqlPlanner(UserFunctions userFunctions) {
+    this.userFunctions = userFunctions;
+  }
+
+  /** Returns a planner that compiles to the plans of {@code level}, instead of the highest one. */
+  public SqlPlanner withFeatureLevel(int level) {
+    return new SqlPlanner(userFunctions.withFeatureLevel(level));
+  }
+
+  public int getFeatureLevel() {
+    return userFunctions.getFeatureLevel();
   }
 
   /** Returns {@code catalog} with {@code function} pinned, and with no other change. */

@@ -70,7 +70,8 @@ public final class CatalogService implements LogListener {
     Edit planEdit(SqlPlanner planner, Catalog catalog);
   }
 
-  private record Version(long number, Revision revision, Catalog catalog, Editor editor) {}
+  private record Version(
+      long number, Revision revision, Catalog catalog, int featureLevel, Editor editor) {}
 
   private final LogAccess log;
   private final JarStore jars;
@@ -211,10 +212,11 @@ public final class CatalogService implements LogListener {
                           state.getCatalogVersion(),
                           Revision.of(state),
                           state.getCatalog(),
+                          getFeatureLevel(state),
                           editors.apply(state)))
               .join();
       precondition.checkRevision(base.revision);
-      Edit edit = base.editor.planEdit(planner, base.catalog);
+      Edit edit = base.editor.planEdit(planner.withFeatureLevel(base.featureLevel), base.catalog);
       Optional<Long> commitMillis = commitCatalog(base, edit, precondition);
       if (commitMillis.isPresent()) {
         waitForKeyedTables(base.catalog, edit.script.catalog());
@@ -360,12 +362,17 @@ public final class CatalogService implements LogListener {
                     .extendsColumnsOf(before.findTable(id).orElseThrow()));
   }
 
+  private static int getFeatureLevel(SequencerState state) {
+    return state.getFeatureLevels().getCommittedLevel();
+  }
+
   private <T> CompletableFuture<T> runPlanner(Function<SqlPlanner, T> task) {
     try {
       return CompletableFuture.supplyAsync(
           () -> {
             try (PlannerJars plannerJars = new PlannerJars(udfJars, jars.cache(), jars)) {
-              return task.apply(plannerJars.createPlanner());
+              int level = log.read(CatalogService::getFeatureLevel).join();
+              return task.apply(plannerJars.createPlanner().withFeatureLevel(level));
             }
           },
           plannerThread);

@@ -29,7 +29,10 @@ import org.apache.calcite.sql.SqlCharStringLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.flink.sql.parser.ddl.SqlCreateFunction;
 
-/** Finds the Java methods behind CREATE FUNCTION and types their calls. It runs no user code. */
+/**
+ * Finds the Java methods behind CREATE FUNCTION and types their calls. It runs no user code. Every
+ * binder has one, so it also holds the feature level for which they compile.
+ */
 public final class UserFunctions {
   private static final DataType DECIMAL_RESULT = DataType.decimal(DataType.MAX_PRECISION, 18);
 
@@ -50,10 +53,20 @@ public final class UserFunctions {
 
   private final UdfLoader udfs;
   private final Supplier<List<String>> jarHashes;
+  private final int featureLevel;
 
-  public UserFunctions(UdfLoader udfs, Supplier<List<String>> jarHashes) {
+  public UserFunctions(UdfLoader udfs, Supplier<List<String>> jarHashes, int featureLevel) {
     this.udfs = udfs;
     this.jarHashes = jarHashes;
+    this.featureLevel = featureLevel;
+  }
+
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  public UserFunctions withFeatureLevel(int level) {
+    return new UserFunctions(udfs, jarHashes, level);
   }
 
   public FunctionDefinition define(String name, SqlCreateFunction statement) {
