@@ -106,4 +106,23 @@ class AggregateTest {
                 .listFunctions())
         .containsExactly(function);
   }
+
+  @Test
+  void averageFitsAlthoughItsSumDoesNot() {
+    List<String> records =
+        IntStream.range(0, 201).mapToObj("{\"b\":1000000000000000%03d}"::formatted).toList();
+    String query =
+        """
+        SELECT AVG(v) AS a, AVG(DISTINCT -v) AS d, SUM(v) AS total
+        FROM (SELECT *, CAST(b AS DECIMAL) AS v FROM $windows) $group, k
+        QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY AVG(v)) = 1""";
+
+    assertThat(LocalPipeline.runQuery(query, records, 0).rows())
+        .singleElement()
+        .asString()
+        .startsWith(
+            "{\"a\":1000000000000000100.%1$s,\"d\":-1000000000000000100.%1$s,\"total\":null,"
+                .formatted("0".repeat(18)))
+        .contains("is out of range for DECIMAL(38, 18)");
+  }
 }

@@ -257,6 +257,9 @@ class DuckDbComparisonTest {
         "SELECT k, a.k AS left_k, o.k AS right_k, a.n, o.n AS m FROM $byKey a FULL JOIN $orders o USING ($bounds k)",
         "SELECT a.n, COUNT(*) AS c, COUNT(k) AS known, SUM(o.n) AS m FROM $byKey a FULL JOIN $orders o USING ($bounds k) GROUP BY $bounds a.n",
         "SELECT COALESCE(a.k, o.k) AS k, a.n, o.n AS m FROM $byKey a FULL JOIN $orders o ON $sameWindow(a, o) AND (a.k IS NOT DISTINCT FROM o.k) ",
+        "SELECT k, a.n, o.n AS m, c.n AS c FROM $byKey a FULL JOIN $orders o USING ($bounds k) FULL JOIN $byKey c USING ($bounds k)",
+        "SELECT k, a.n, m FROM $byKey a LEFT JOIN $merged f USING ($bounds k)",
+        "SELECT k, f.m, g.m AS other, o.n FROM $merged f FULL JOIN $merged g USING ($bounds k) LEFT JOIN $orders o USING ($bounds k) FULL JOIN $merged h USING ($bounds k)",
         // Nexmark's q5
         "SELECT a.k, a.n FROM $byKey a JOIN (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m ON $sameWindow(a, m) AND a.n >= m.most",
         "SELECT a.k, m.most FROM (SELECT $bounds MAX(n) AS most FROM $byKey c GROUP BY $bounds zero) m JOIN $byKey a ON $sameWindow(a, m) AND a.n = m.most",
@@ -273,6 +276,9 @@ class DuckDbComparisonTest {
   void chainsOfAggregationsMatchDuckDb(String template) throws SQLException, IOException {
     String query =
         template
+            .replace(
+                "$merged",
+                "(SELECT $bounds k, COALESCE(x.n, -y.n) AS m FROM $byKey x FULL JOIN $orders y USING ($bounds k))")
             .replace(
                 "$byKey",
                 "(SELECT $bounds 0 AS zero, k, COUNT(*) AS n FROM $events GROUP BY $bounds k)")
@@ -300,6 +306,34 @@ class DuckDbComparisonTest {
     for (long seed = 0; seed < 5; seed++) {
       Random random = new Random(seed);
       assertSameRows(runView(sql, loadTwoTables(random), random), duckDbQuery, seed, sql);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void guardedFailuresAndExtremeTimesMatchDuckDb(long seed) throws SQLException, IOException {
+    Random random = new Random(new SplittableRandom(seed).split().split().split().nextLong());
+    RandomEvents events = new RandomEvents(random, 1 + random.nextInt(150), true);
+    String createProducts = "CREATE OR REPLACE TABLE products " + RandomGuardedQuery.PRODUCTS;
+    execute(events.getDuckDbScript() + ";" + createProducts);
+    LocalTable products = new LocalTable(RandomGuardedQuery.PRODUCTS);
+    for (int id = -7; id <= 12; id += 1 + random.nextInt(2)) {
+      products.write("{'id':%d,'title':'t%d'}".formatted(id, id % 3));
+      execute("INSERT INTO products VALUES (%d, 't%d')".formatted(id, id % 3));
+    }
+    Catalog tables = Fixtures.applyScript(Fixtures.CATALOG, createProducts);
+
+    for (int count = 0; count < VIEWS_PER_PLAN; count++) {
+      Sql query = RandomGuardedQuery.generate(random);
+      Catalog catalog = Fixtures.applyScript(tables, "CREATE VIEW v AS " + query.spillway());
+      LocalPipeline.Result result =
+          LocalPipeline.runView(
+              catalog,
+              catalog.views().getFirst(),
+              Map.of(catalog.tables().getFirst().id(), events.getRecords()),
+              Map.of("products", products),
+              random);
+      assertSameRows(result, query.duckDb(), seed, query.spillway());
     }
   }
 
@@ -344,6 +378,9 @@ class DuckDbComparisonTest {
         "SELECT r.k, title FROM $groups r JOIN products $asOf p ON r.k = p.id QUALIFY RANK() OVER (PARTITION BY $bounds ORDER BY n * rate DESC) <= 3",
         "SELECT title, COUNT(*) AS n, SUM(k * rate) AS fee FROM $records r LEFT JOIN products $asOf p ON r.k = p.id $groupBy title",
         "SELECT k, COUNT(*) AS n FROM $records r JOIN products $asOf p ON r.k = p.id $groupBy k",
+        "SELECT title, COUNT(*) AS n FROM $records r JOIN products $asOf p ON p.id = 3 $groupBy title",
+        "SELECT k, UPPER(title) AS loud, SUM(rate) AS fee FROM $records r LEFT JOIN products $asOf p ON p.id = 2 + 3 $groupBy k, title",
+        "SELECT r.k, title FROM $groups r LEFT JOIN products $asOf p ON p.id = 3",
         "SELECT title, SUM(units) AS units, COUNT(s.title) AS n FROM $records r JOIN products $asOf p ON r.k = p.id LEFT JOIN stock $asOf s USING (id, title) $groupBy title",
         "SELECT p.id, COUNT(*) AS n, MAX(UPPER(title)) AS loud FROM $records r LEFT JOIN products $asOf p ON r.k = p.id AND rate > 0.3 AND k > 1 $groupBy p.id",
         "SELECT k, COUNT(*) AS n FROM $records r LEFT JOIN products $asOf p ON r.k = p.id WHERE p.id IS NULL OR rate < 0.5 $groupBy k",
@@ -415,6 +452,9 @@ class DuckDbComparisonTest {
               .replace("PARTITION BY $bounds", ""),
           seed,
           sql);
+      if (query.contains("$records")) {
+        assertThat(productRows.getReadCount()).as("the lookups after the aggregate").isZero();
+      }
     }
   }
 

@@ -2,7 +2,12 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.plan.Catalog;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,5 +70,67 @@ class GuardTest {
         FROM $windows $group""";
     assertThat(LocalPipeline.runQuery(query, RECORDS, 0).rows())
         .containsExactly("{\"x\":1,\"n\":3}");
+  }
+
+  /** The first event of key 1 does not pass, and the duplicates would fail or pass. */
+  @ParameterizedTest
+  @ValueSource(strings = {"6 / i", "requirePositive(i)", "sizes[6 / i]"})
+  void qualifyGuardsLaterTermsAndColumns(String value) {
+    String query =
+        """
+        SELECT k FROM (SELECT k, i, sizes, %1$s AS v FROM $windows
+        QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end, k ORDER BY arrival) = 1 AND i > 0 AND %1$s > 0)
+        WHERE v > 0"""
+            .formatted(value);
+    List<String> records =
+        Stream.of("1,\"i\":0", "1,\"i\":6", "2,\"i\":6", "2,\"i\":0")
+            .map("{\"sizes\":[1],\"k\":%s}"::formatted)
+            .toList();
+
+    assertThat(LocalPipeline.runQuery(query, records, 0))
+        .isEqualTo(new LocalPipeline.Result(List.of("{\"k\":2}"), 0));
+  }
+
+  @Test
+  void conditionAfterUnnestFailsOnlyRecordsWithRows() {
+    List<String> records =
+        List.of("{\"i\":0,\"sizes\":[]}", "{\"i\":0}", "{\"i\":0,\"sizes\":[1]}");
+    String query = "SELECT COUNT(*) FROM $windows %s WHERE requirePositive(i) > 0 $group";
+
+    assertThat(LocalPipeline.runQuery(query.formatted(", UNNEST(sizes)"), records, 0))
+        .isEqualTo(new LocalPipeline.Result(List.of(), 1));
+    assertThat(
+            LocalPipeline.runQuery(query.formatted("LEFT JOIN UNNEST(sizes) ON TRUE"), records, 0))
+        .isEqualTo(new LocalPipeline.Result(List.of(), 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(%s) WHERE 6 / n > 1",
+        "(%s HAVING 6 / n > 1)",
+        "(%s QUALIFY RANK() OVER (PARTITION BY window_end ORDER BY k) <= 99) WHERE 6 / n > 1",
+        "(%1$s) a JOIN (SELECT * FROM (%1$s) WHERE 6 / n > 1) b USING (window_end, k)"
+      })
+  void eachInnerRowWhoseConditionFailsIsADeadLetter(String source) {
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            "CREATE VIEW v AS SELECT COUNT(*) AS x FROM %s GROUP BY window_end"
+                .formatted(
+                    source.formatted(
+                        "SELECT window_end, k, COUNT(i) AS n FROM $windows $group, k")));
+    List<String> records =
+        IntStream.range(0, 51)
+            .mapToObj(key -> "{\"k\":%d,\"i\":%s}".formatted(key, key == 0 ? "1" : "null"))
+            .toList();
+
+    assertThat(
+            LocalPipeline.runView(
+                catalog,
+                catalog.views().getFirst(),
+                Map.of(catalog.tables().getFirst().id(), records),
+                new Random(0)))
+        .isEqualTo(new LocalPipeline.Result(ONE_MATCH.rows(), 50));
   }
 }

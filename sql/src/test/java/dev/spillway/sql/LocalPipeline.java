@@ -141,9 +141,23 @@ final class LocalPipeline {
       ViewDefinition view,
       Map<Integer, List<String>> recordsByTableId,
       Random random) {
+    return runView(catalog, view, recordsByTableId, Map.of(), random);
+  }
+
+  /** The result counts the dead letters of the inner views too. */
+  static Result runView(
+      Catalog catalog,
+      ViewDefinition view,
+      Map<Integer, List<String>> recordsByTableId,
+      Map<String, LocalTable> tablesByName,
+      Random random) {
     List<String> records = new ArrayList<>();
-    view.listInputs()
-        .forEach(input -> records.addAll(runView(catalog, input, recordsByTableId, random).rows()));
+    long deadLetterCount = 0;
+    for (ViewDefinition input : view.listInputs()) {
+      Result inner = runView(catalog, input, recordsByTableId, tablesByName, random);
+      records.addAll(inner.rows());
+      deadLetterCount += inner.deadLetterCount();
+    }
     TablePlan plan =
         view.isDerived()
             ? view.createInputPlan()
@@ -151,9 +165,11 @@ final class LocalPipeline {
     if (!view.isDerived()) {
       records.addAll(Objects.requireNonNull(recordsByTableId.get(view.tableId())));
     }
-    LocalPipeline pipeline = new LocalPipeline(plan, encode(records), random.nextLong());
+    LocalPipeline pipeline =
+        new LocalPipeline(plan, encode(records), tablesByName, random.nextLong());
     pipeline.spillsMerges = random.nextBoolean();
-    return pipeline.finishView(0);
+    Result result = pipeline.finishView(0);
+    return new Result(result.rows(), deadLetterCount + result.deadLetterCount());
   }
 
   /** Loads the joined rows of the stage at {@code stageIndex} into each of {@code mergers}. */

@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.Combiner;
 import dev.spillway.engine.PartialValidator;
 import dev.spillway.engine.ResultChunk;
@@ -49,8 +50,12 @@ final class LocalTable {
 
   /** {@code declaration} follows CREATE TABLE and a name. */
   LocalTable(String declaration) {
+    this(declaration, Release.CURRENT.maxLevel());
+  }
+
+  LocalTable(String declaration, int featureLevel) {
     Catalog catalog = Fixtures.PLANNER.apply(Catalog.EMPTY, "CREATE TABLE t " + declaration);
-    plan = catalog.getTablePlan(catalog.tables().getFirst());
+    plan = catalog.getTablePlan(catalog.tables().getFirst()).withFeatureLevel(featureLevel);
   }
 
   /** Single quotes stand for double quotes. */

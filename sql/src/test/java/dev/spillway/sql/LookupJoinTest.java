@@ -102,6 +102,47 @@ class LookupJoinTest {
             "{'k':2,'size':null,'times':null,'sku':null,'items':[null]}");
   }
 
+  @Test
+  void joinAfterTheAggregatePublishesOnlyDeclaredMembers() {
+    String declaration = "(k INT PRIMARY KEY NOT ENFORCED, offers ARRAY<ROW<sku STRING>>)";
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG,
+            "CREATE TABLE t "
+                + declaration
+                + "; CREATE VIEW v AS SELECT offers, offers[1] AS offer FROM (SELECT window_time, k FROM $windows $group, window_time, k) r JOIN t FOR SYSTEM_TIME AS OF r.window_time USING (k)");
+    // Level 1 stores the text of the producer.
+    LocalTable table =
+        new LocalTable(declaration, 1).write("{'k':1,'offers':[{'sku':7,'cost':3}]}");
+
+    assertThat(runView(catalog, Map.of("t", table), "{'k':1}"))
+        .containsExactly("{'offers':[{'sku':'7'}],'offer':{'sku':'7'}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT title, COUNT(*) FROM %s $group, title",
+        "SELECT DISTINCT window_end, title FROM %s",
+        "SELECT title FROM %s QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY arrival) = 1"
+      })
+  void lookupWithAConstantKeyStaysBeforeTheAggregate(String query) {
+    for (String key : List.of("1", "EXTRACT(DAY FROM window_start)")) {
+      String source = "$windows JOIN products FOR SYSTEM_TIME AS OF arrival ON id = " + key;
+
+      assertThat(deploy(query.formatted(source)).views().getLast().listLookups()).isEmpty();
+    }
+  }
+
+  @Test
+  void lookupInWindowsOverAnAggregationIsRefusedWithARemedy() {
+    assertThatThrownBy(
+            () ->
+                deploy(
+                    "SELECT title FROM TABLE(TUMBLE(TABLE counts, DESCRIPTOR(window_time), INTERVAL '2' SECOND)) c JOIN products FOR SYSTEM_TIME AS OF c.window_time ON k = id $group, title"))
+        .hasMessageContaining("move the join into the subquery");
+  }
+
   /** Only the first record passes. Each other one would fail in the key or in the WHERE. */
   @ParameterizedTest
   @ValueSource(

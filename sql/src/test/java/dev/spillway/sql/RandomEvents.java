@@ -48,8 +48,16 @@ final class RandomEvents {
   private final List<String> records = new ArrayList<>();
   private final List<String> sqlRows = new ArrayList<>();
 
+  private final boolean hasExtremeTimes;
+
   RandomEvents(Random random, int rowCount) {
+    this(random, rowCount, false);
+  }
+
+  /** Extreme times span DuckDB's range, in which the two format and parse text differently. */
+  RandomEvents(Random random, int rowCount, boolean hasExtremeTimes) {
     this.random = random;
+    this.hasExtremeTimes = hasExtremeTimes;
     int keyCount = 1 + random.nextInt(random.nextBoolean() ? 6 : 500);
     for (int index = 0; index < rowCount; index++) {
       addRow(keyCount);
@@ -90,7 +98,7 @@ final class RandomEvents {
                         .multiply(BigDecimal.valueOf(random.nextBoolean() ? 1 : -1))),
                 createString("s", WORDS.get(random.nextInt(WORDS.size()))),
                 createPlain("flag", random.nextBoolean()),
-                createTimestamp("ts", time),
+                hasExtremeTimes ? createExtremeTimestamp("ts") : createTimestamp("ts", time),
                 createRow(
                     "device",
                     List.of(
@@ -143,6 +151,12 @@ final class RandomEvents {
                     : time)
                 + "\"";
     return createNullable(name, json, "'" + time + "'");
+  }
+
+  private Member createExtremeTimestamp(String name) {
+    long millis = random.nextLong() >> random.nextInt(12, 20);
+    return createNullable(
+        name, "\"" + Instant.ofEpochMilli(millis) + "\"", "EPOCH_MS(" + millis + "::BIGINT)");
   }
 
   /** Few days occur, so that dates are often equal. Some have a time and an offset. */

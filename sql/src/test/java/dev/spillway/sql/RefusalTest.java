@@ -52,6 +52,7 @@ class RefusalTest {
       items[1].^price > 1 --> unknown column price; the columns are [sku, quantity]
       JSON_VALUE(s, ^'$.a[*]') = 'a' --> without wildcards
       ^JSON_VALUE(s, '$.a' ERROR ON EMPTY) = 'a' --> supports only NULL ON EMPTY
+      DATE_FORMAT(ts, ^'ppHmm') = 'a' --> invalid pattern 'ppHmm'
       DATE_FORMAT(ts, ^'%Y-%m') = 'a' --> expected a Java pattern
       DATE_FORMAT(ts, ^'yyyy-MM-ddTHH') = 'a' --> Unknown pattern letter: T
       REGEXP_REPLACE(s, 'a', ^'$5') = 'a' --> invalid replacement '$5'
@@ -98,6 +99,8 @@ class RefusalTest {
       SELECT ^PERCENTILE(d) FROM $windows $group --> the argument count of PERCENTILE is 1, expected 2
       SELECT FIRST_VALUE(s) ^RESPECT NULLS FROM $windows $group --> RESPECT NULLS is not supported
       SELECT SUM(^MAX(i)) FROM $windows $group --> not inside another aggregate
+      SELECT ^PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY i) FROM $windows $group --> write PERCENTILE(value, fraction)
+      SELECT 1 FROM events e JOIN products AS p ^FOR SYSTEM_TIME AS OF e.arrival ON k = id --> write the alias after the time
       SELECT SUM(^s) FROM $windows $group --> must be a number, but is STRING
       ^SELECT k, COUNT(*) AS k FROM $windows $group, k --> two columns named k
       ^SELECT COUNT(*) AS _error FROM $windows $group --> _error is reserved
@@ -195,7 +198,7 @@ class RefusalTest {
   @Test
   void refusesInputBeyondSizeLimits() {
     assertConditionRefusal(
-        "(".repeat(5000) + "flag" + ")".repeat(5000), "nested more than 64 deep");
+        "(".repeat(5000) + "flag" + ")".repeat(5000), "nested more than 264 deep");
     assertConditionRefusal("i" + " + i".repeat(5000) + " > 0", "nested");
     assertConditionRefusal("NOT ".repeat(100_000) + "flag", "the limit is 20000");
     assertConditionRefusal(

@@ -188,9 +188,16 @@ class SqlPlannerTest {
     assertThat(view.outputs().getFirst().expression().type()).hasToString(expectedType);
   }
 
-  @Test
-  void acceptsParenthesesUpToLimit() {
-    String condition = "(".repeat(60) + "k" + " + 1)".repeat(60) + " > 0";
+  @ParameterizedTest
+  @CsvSource({
+    "(, + 1)",
+    "ABS(, )",
+    "CAST(, AS BIGINT)",
+    "(CASE WHEN flag THEN, END)",
+    "'COALESCE(1,', )"
+  })
+  void acceptsParenthesesUpToLimit(String prefix, String suffix) {
+    String condition = (prefix + " ").repeat(190) + "k " + suffix.repeat(190) + " > 0";
     assertThat(
             planView("SELECT COUNT(*) FROM $windows WHERE " + condition + " $group")
                 .filter()

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * SUM of integers and unscaled decimals. A group's sum is a long plus, once that has overflowed, a
- * BigInteger. Only the final total must fit the result type.
+ * BigInteger. Only the final total must fit the result type. For a DECIMAL, the expression that
+ * reads it checks that, because an average can fit although its sum does not.
  *
  * <p>If a single value can exceed a long, every group has a slot for that BigInteger, because most
  * groups then need one, and a map entry would be five times as large.
@@ -154,7 +155,7 @@ final class ExactSumAccumulator implements RetractableAccumulator {
     switch (states[group]) {
       case EMPTY -> result.setNull(row);
       case COMPACT -> result.setLong(row, sums[group]);
-      default -> result.setUnscaled(row, getWideSum(group));
+      default -> result.setSum(row, getWideSum(group));
     }
   }
 

@@ -161,9 +161,14 @@ public final class ExpressionCompiler {
   private Evaluator[] compileArguments(Expression parent, int count, Demand demand) {
     Evaluator[] evaluators = new Evaluator[count];
     for (int index = 0; index < count; index++) {
+      Expression argument = parent.arguments().get(index);
+      if (SumEvaluator.mayBeSum(argument) && SumEvaluator.isDividend(parent, index)) {
+        evaluators[index] = new LeafEvaluator(inputs.apply(argument));
+        continue;
+      }
       evaluators[index] =
           compile(
-              parent.arguments().get(index),
+              argument,
               parent instanceof Expression.Call call
                   ? demand.getArgumentDemand(call, index)
                   : Demand.VALUE);
@@ -186,6 +191,9 @@ public final class ExpressionCompiler {
       vector.setObject(0, literal.value());
       vector.repeatFirstRow();
       return new LeafEvaluator(vector);
+    }
+    if (SumEvaluator.mayBeSum(expression)) {
+      return new SumEvaluator(inputs.apply(expression));
     }
     if (!CallIds.isCall(expression)) {
       return new LeafEvaluator(inputs.apply(expression));

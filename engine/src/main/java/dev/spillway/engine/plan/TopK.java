@@ -51,6 +51,10 @@ public record TopK(
         partitionKeys, mappedKeys, limit, mapper.apply(filter), function, orderKeyCount);
   }
 
+  public TopK withFilter(Expression otherFilter) {
+    return new TopK(partitionKeys, sortKeys, limit, otherFilter, function, orderKeyCount);
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeList(partitionKeys, (index, output) -> output.writeVarInt(index));
     writer.writeList(sortKeys, SortKey::writeTo);

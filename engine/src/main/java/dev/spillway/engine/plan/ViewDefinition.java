@@ -215,6 +215,25 @@ public record ViewDefinition(
         shape);
   }
 
+  /** Returns a copy that makes other rows of the same groups. */
+  public ViewDefinition withSelection(
+      Expression otherHaving, Optional<TopK> otherTopK, List<NamedExpression> otherOutputs) {
+    return new ViewDefinition(
+        id,
+        name,
+        sql,
+        tableId,
+        window,
+        unnest,
+        filter,
+        groupKeys,
+        aggregates,
+        otherHaving,
+        otherTopK,
+        otherOutputs,
+        shape);
+  }
+
   /** Returns the time between the ends of two consecutive windows. */
   public long windowMillis() {
     return window.stepMillis();
@@ -389,20 +408,7 @@ public record ViewDefinition(
     if (listSelectionExpressions().stream().noneMatch(Lookup::occursIn)) {
       return this;
     }
-    return new ViewDefinition(
-        id,
-        name,
-        sql,
-        tableId,
-        window,
-        unnest,
-        filter,
-        groupKeys,
-        aggregates,
-        Lookup.getLeadingCondition(having),
-        Optional.empty(),
-        List.of(),
-        shape);
+    return withSelection(Lookup.getLeadingCondition(having), Optional.empty(), List.of());
   }
 
   /** Returns its joins with keyed tables. */

@@ -8,6 +8,7 @@ import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.plan.ExpensiveCalls;
 import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.FanOut;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.Lookup;
 import dev.spillway.engine.plan.Partitioning;
@@ -402,9 +403,14 @@ public final class ViewFinalizer {
     JsonOutput.appendString(text, reason);
     JsonOutput.appendSyntax(text, ",\"_omitted_group_count\":" + groupCount + ",\"_first_key\":[");
     cursor.load(new int[] {firstGroup}, 0);
+    int markerIndex = view.findFanOut().map(FanOut::joinKeyCount).orElse(-1);
+    String separator = "";
     for (int index = 0; index < cursor.keys.length; index++) {
-      JsonOutput.appendSyntax(text, index == 0 ? "" : ",");
-      JsonOutput.appendValue(text, cursor.keys[index], 0);
+      if (index != markerIndex) {
+        JsonOutput.appendSyntax(text, separator);
+        JsonOutput.appendValue(text, cursor.keys[index], 0);
+        separator = ",";
+      }
     }
     JsonOutput.appendSyntax(text, "]}");
     writer.appendRecord(text);

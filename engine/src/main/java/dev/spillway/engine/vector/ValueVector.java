@@ -41,6 +41,7 @@ public final class ValueVector {
   private final long maximum;
   private String[] failures = new String[0];
   private boolean readsEpochDays;
+  private boolean refusesSignedYears;
 
   public ValueVector(DataType type, ByteArena arena, int capacity) {
     this(type, arena, capacity, EpochUnit.AUTO);
@@ -72,6 +73,18 @@ public final class ValueVector {
 
   public boolean readsEpochDays() {
     return readsEpochDays;
+  }
+
+  /**
+   * Makes a time refuse a JSON string whose year has a sign. At feature level 1, all executors must
+   * agree with release 0.7.0 on the dead letters of a keyed table.
+   */
+  public void refuseSignedYears() {
+    refusesSignedYears = true;
+  }
+
+  public boolean refusesSignedYears() {
+    return refusesSignedYears;
   }
 
   public boolean isAbsent(int row) {
@@ -198,12 +211,29 @@ public final class ValueVector {
   public void setUnscaled(int row, BigInteger unscaled) {
     if (unscaled.bitLength() < Long.SIZE) {
       setLong(row, unscaled.longValue());
-      return;
+    } else {
+      checkPrecision(new BigDecimal(unscaled, type.scale()));
+      setWide(row, unscaled);
     }
-    BigDecimal value = new BigDecimal(unscaled, type.scale());
+  }
+
+  /** As {@link #setUnscaled}, but a wide DECIMAL may exceed its precision. */
+  public void setSum(int row, BigInteger unscaled) {
+    if (type.canBeWide() && unscaled.bitLength() >= Long.SIZE) {
+      setWide(row, unscaled);
+    } else {
+      setUnscaled(row, unscaled);
+    }
+  }
+
+  /** Throws if {@code value} has more digits than the type. */
+  public void checkPrecision(BigDecimal value) {
     if (value.precision() > type.precision()) {
       throw createRangeException(value);
     }
+  }
+
+  private void setWide(int row, BigInteger unscaled) {
     values[row] = appendBytes(unscaled.toByteArray());
     states[row] = WIDE;
   }

@@ -83,6 +83,10 @@ public final class ExpressionBinder {
         });
   }
 
+  public int getFeatureLevel() {
+    return userFunctions.getFeatureLevel();
+  }
+
   /** Binds a scalar that has no expected type. */
   public Expression bindValue(SqlNode node) {
     return bindArguments("the expression", List.of(node)).getValue(0);
@@ -178,6 +182,10 @@ public final class ExpressionBinder {
         }
         yield scope.resolveMember(member, row, member.getSimple()).expression();
       }
+      case WITHIN_GROUP ->
+          throw new SqlException(
+              call,
+              "WITHIN GROUP is not supported; for PERCENTILE_CONT, write PERCENTILE(value, fraction)");
       case OVER ->
           throw new SqlException(
               call,

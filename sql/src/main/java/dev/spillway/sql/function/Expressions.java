@@ -124,7 +124,7 @@ public final class Expressions {
         || root.arguments().stream().anyMatch(argument -> contains(argument, predicate));
   }
 
-  /** Returns whether {@code expression} can differ between two records of one window. */
+  /** Returns whether {@code expression} reads a column, an element or the arrival time. */
   public static boolean dependsOnRecord(Expression expression) {
     return contains(
         expression,

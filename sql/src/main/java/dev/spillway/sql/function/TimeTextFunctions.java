@@ -123,7 +123,8 @@ final class TimeTextFunctions {
     }
     try {
       var _ = compiler.apply(pattern, Locale.US);
-    } catch (IllegalArgumentException | IllegalStateException e) {
+    } catch (IllegalArgumentException | IllegalStateException | ClassCastException e) {
+      // The JDK throws the last one for a padded number before another, as in 'ppHmm'.
       throw arguments.createError(1, "invalid pattern '" + pattern + "': " + e.getMessage());
     }
     return createString(pattern);

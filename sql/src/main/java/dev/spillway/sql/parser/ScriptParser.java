@@ -29,7 +29,9 @@ import org.apache.flink.sql.parser.impl.TokenMgrError;
 /** Parses a script with Flink's Calcite grammar into statements and their source text. */
 public final class ScriptParser {
   static final int MAX_SCRIPT_LENGTH = 1 << 20;
-  static final int MAX_PARENTHESIS_DEPTH = 64;
+
+  /** Allows the deepest expression inside the deepest subquery. */
+  static final int MAX_PARENTHESIS_DEPTH = SizeLimit.MAX_DEPTH + 64;
 
   /** The parser's time is quadratic in the operators of one expression. */
   static final int MAX_STATEMENT_TOKENS = 20_000;
@@ -390,6 +392,11 @@ public final class ScriptParser {
             tokens.get(start),
             "AT TIME ZONE is not supported, since all times are in UTC; for the local time as text, write CONVERT_TZ(CAST(t AS STRING), 'UTC', 'Asia/Tokyo')");
       }
+    }
+    if (hasWords(index, "FOR", "SYSTEM_TIME")) {
+      return createError(
+          token,
+          "syntax error: FOR SYSTEM_TIME must directly follow the name of a keyed table; write the alias after the time, as in JOIN products FOR SYSTEM_TIME AS OF e.arrival_time AS p");
     }
     String reason = summary.startsWith("Encountered") ? "unexpected " + token.image : summary;
     return createError(token, "syntax error: " + reason + getHint(token.image));

@@ -32,7 +32,11 @@ import org.apache.calcite.sql.SqlNode;
  */
 final class AggregateJoinBinder {
   /** An equality of ON. Each operand is a group expression of the side with its index. */
-  private record Equality(SqlNode source, List<Expression> operands) {}
+  private record Equality(SqlNode source, int termIndex, List<Expression> operands) {
+    boolean isStrict() {
+      return source.getKind() == SqlKind.EQUALS;
+    }
+  }
 
   private final SqlJoin join;
   private final JoinCondition joinCondition;
@@ -44,6 +48,9 @@ final class AggregateJoinBinder {
 
   /** The indexes of the right side's {@link #fields}. */
   private final BitSet rightIndexes = new BitSet();
+
+  /** The terms of ON, in order. Their columns refer to {@link #fields}. */
+  private final List<Expression> boundTerms = new ArrayList<>();
 
   private final List<Equality> equalities = new ArrayList<>();
 
@@ -76,13 +83,14 @@ final class AggregateJoinBinder {
     throw new SqlException(
         joinCondition.getSource(),
         "a row could match several rows of the other side; ON needs an equality for each GROUP BY key of %s"
-            .formatted(
-                switch (join.getJoinType()) {
-                  case LEFT -> "the right side";
-                  case RIGHT -> "the left side";
-                  case FULL -> "both sides";
-                  default -> "one side";
-                }));
+                .formatted(
+                    switch (join.getJoinType()) {
+                      case LEFT -> "the right side";
+                      case RIGHT -> "the left side";
+                      case FULL -> "both sides";
+                      default -> "one side";
+                    })
+            + describeUpgrade());
   }
 
   private void checkForm() {
@@ -128,7 +136,7 @@ final class AggregateJoinBinder {
 
     List<Expression> bounds = new ArrayList<>();
     for (SqlNode term : joinCondition.listTerms()) {
-      var _ = binder.bindCondition("ON", term);
+      boundTerms.add(binder.bindCondition("ON", term));
       Optional<Equality> equality = findEquality(term, binder);
       Optional<Expression> bound = equality.flatMap(AggregateJoinBinder::findEqualBound);
       bound.ifPresentOrElse(bounds::add, () -> conditions.add(term));
@@ -147,7 +155,9 @@ final class AggregateJoinBinder {
           ((SqlCall) term).getOperandList().stream().map(binder::bindValue).toList();
       for (List<Expression> ordered : List.of(operands, operands.reversed())) {
         if (!readsSide(ordered.getFirst(), 1) && !readsSide(ordered.getLast(), 0)) {
-          return Optional.of(new Equality(term, ordered.stream().map(this::inlineFields).toList()));
+          return Optional.of(
+              new Equality(
+                  term, boundTerms.size() - 1, ordered.stream().map(this::inlineFields).toList()));
         }
       }
     }
@@ -183,9 +193,10 @@ final class AggregateJoinBinder {
   /** Returns an equality for each key of the rows of {@code partnerSide}, if all have one. */
   private Optional<List<Equality>> findKeyEqualities(int partnerSide) {
     List<Equality> selected = new ArrayList<>();
-    for (Expression key : sides.get(partnerSide).view().listRowKeys()) {
+    for (Expression key : listComparedKeys(partnerSide)) {
       Optional<Equality> equality =
           equalities.stream()
+              .filter(other -> other.isStrict() || !hasNullMarker(partnerSide))
               .filter(other -> other.operands.get(partnerSide).equals(key))
               .filter(other -> canConvertToKey(other, other.operands.get(1 - partnerSide), key))
               .findFirst();
@@ -197,20 +208,64 @@ final class AggregateJoinBinder {
     return Optional.of(selected);
   }
 
+  /** A NULL key matches nothing in a strict equality, so its marker needs no equality. */
+  private List<Expression> listComparedKeys(int side) {
+    ViewBuilder view = sides.get(side).view();
+    List<Expression> keys = new ArrayList<>(view.listRowKeys());
+    if (!view.getRules().isFirstLevel()) {
+      view.findNullMarker().ifPresent(keys::remove);
+    }
+    return keys;
+  }
+
+  private boolean hasNullMarker(int side) {
+    return sides.get(side).view().findNullMarker().isPresent();
+  }
+
+  /** Returns the remedy for a refusal that the next feature level may not have, or no text. */
+  private String describeUpgrade() {
+    return sides.getFirst().view().getRules().isFirstLevel()
+            && (hasNullMarker(0) || hasNullMarker(1))
+        ? ". This join of a FULL JOIN needs feature level 2; run 'spillway upgrade'"
+        : "";
+  }
+
+  /** As in any AND, a key is computed, and can fail, only if the terms before it are true. */
+  private Expression guardKey(Equality equality, int mainSide) {
+    Expression key = equality.operands.get(mainSide);
+    if (!sides.get(mainSide).view().getRules().needsGuard(key)) {
+      return key;
+    }
+    return Guards.guardValue(
+        boundTerms.subList(0, equality.termIndex).stream()
+            .filter(term -> !readsSide(term, 1 - mainSide))
+            .map(this::inlineFields)
+            .toList(),
+        key);
+  }
+
   /** Several exact keys can equal one DOUBLE, and a failed conversion must not match NULL. */
   private static boolean canConvertToKey(Equality equality, Expression value, Expression key) {
     return value.type().equals(key.type())
-        || (value.type().kind() != TypeKind.DOUBLE && equality.source.getKind() == SqlKind.EQUALS);
+        || (value.type().kind() != TypeKind.DOUBLE && equality.isStrict());
   }
 
   private Relation bindSides(int partnerSide, List<Equality> keyEqualities) {
     int mainSide = 1 - partnerSide;
     InnerViews inputs = new InnerViews(join, sides.stream().map(Relation::view).toList());
-    JoinedGroups groups = new JoinedGroups(inputs, mainSide);
+    JoinedGroups groups =
+        new JoinedGroups(
+            inputs,
+            mainSide,
+            switch (join.getJoinType()) {
+              case INNER -> List.of(0, 1);
+              case FULL -> List.of();
+              default -> List.of(mainSide);
+            });
     List<Expression> terms = new ArrayList<>();
     for (Equality equality : keyEqualities) {
       Expression key = equality.operands.get(partnerSide);
-      Expression value = equality.operands.get(mainSide);
+      Expression value = guardKey(equality, mainSide);
       DataType type = key.type();
       if (value.type().equals(type)) {
         conditions.remove(equality.source);
@@ -219,7 +274,7 @@ final class AggregateJoinBinder {
         value = Expressions.call(type, ScalarFunction.TRY_CAST, value);
       }
       Expression joinKey = groups.addJoinKey(value, key);
-      if (equality.source.getKind() == SqlKind.EQUALS) {
+      if (equality.isStrict()) {
         terms.add(Expressions.isPresent(joinKey));
       }
     }
@@ -254,22 +309,20 @@ final class AggregateJoinBinder {
    */
   private Relation bindFullJoin(
       InnerViews inputs, JoinedGroups groups, List<Equality> keyEqualities) {
+    List<Equality> strictEqualities = keyEqualities.stream().filter(Equality::isStrict).toList();
     if (!conditions.isEmpty()
+        || (hasNullMarker(0) && strictEqualities.size() < keyEqualities.size())
         || !keyEqualities.stream()
             .map(equality -> equality.operands.getFirst())
             .toList()
-            .containsAll(sides.getFirst().view().listRowKeys())) {
+            .containsAll(listComparedKeys(0))) {
       throw new SqlException(
           joinCondition.getSource(),
-          "a FULL JOIN needs the same GROUP BY keys with the same types on both sides, an equality for each, and no other condition; filter the sides with HAVING");
+          "a FULL JOIN needs the same GROUP BY keys with the same types on both sides, an equality for each, and no other condition; filter the sides with HAVING"
+              + describeUpgrade());
     }
-    List<Equality> strictEqualities =
-        keyEqualities.stream()
-            .filter(equality -> equality.source.getKind() == SqlKind.EQUALS)
-            .toList();
     if (!strictEqualities.isEmpty()) {
-      var _ =
-          groups.addJoinKey(markNullKeys(strictEqualities, 0), markNullKeys(strictEqualities, 1));
+      groups.addNullMarker(markNullKeys(strictEqualities, 0), markNullKeys(strictEqualities, 1));
     }
     groups.setRowKeysToJoinKeys();
     // Without its check for a row, the right value of a column of USING is a join key or a bound.
@@ -281,15 +334,25 @@ final class AggregateJoinBinder {
             (_, right) -> right.arguments().get(1)));
   }
 
-  /** Returns {@code side} for a row of it with a NULL operand, and otherwise NULL. */
-  private static Expression markNullKeys(List<Equality> keyEqualities, int side) {
+  /** Returns a number that no other row has for a row with a NULL operand, and otherwise NULL. */
+  private Expression markNullKeys(List<Equality> keyEqualities, int side) {
     List<Expression> nullChecks =
         keyEqualities.stream()
             .map(
                 equality ->
                     Expressions.callBoolean(ScalarFunction.IS_NULL, equality.operands.get(side)))
             .toList();
-    return Expressions.selectIf(Expressions.disjoin(nullChecks), Expressions.createBigint(side));
+    Expression number = Expressions.createBigint(side);
+    // A side with a marker of its own has several such rows with equal keys.
+    Expression marker =
+        sides
+            .get(side)
+            .view()
+            .findNullMarker()
+            .map(own -> Expressions.callBigint(ScalarFunction.ADD, own, own))
+            .map(doubled -> Expressions.callBigint(ScalarFunction.ADD, doubled, number))
+            .orElse(number);
+    return Expressions.selectIf(Expressions.disjoin(nullChecks), marker);
   }
 
   private interface FieldMapper {

@@ -9,7 +9,6 @@ import dev.spillway.engine.plan.Window;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.AggregateBinder;
 import dev.spillway.sql.expression.ExpressionBinder;
-import dev.spillway.sql.function.Expressions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +27,7 @@ final class Aggregation implements Grouping {
   private final ExpressionBinder recordBinder;
   private final TableDefinition table;
   private final Window window;
+  private final PlanRules rules;
   private final List<Expression> keys = new ArrayList<>();
   private final AggregateBinder aggregateBinder;
 
@@ -41,8 +41,9 @@ final class Aggregation implements Grouping {
     this.recordBinder = recordBinder;
     this.table = table;
     this.window = window;
+    rules = PlanRules.of(recordBinder);
     aggregateBinder = new AggregateBinder(recordBinder, WindowBinder.getTime(window), hasUnnest);
-    groupExpressions.stream().filter(Expressions::dependsOnRecord).distinct().forEach(keys::add);
+    groupExpressions.stream().filter(rules::dependsOnRecord).distinct().forEach(keys::add);
   }
 
   /** Returns whether {@code root} has a call that can only be evaluated on a group, or an alias. */
@@ -112,7 +113,7 @@ final class Aggregation implements Grouping {
 
   /** Returns whether a record expression has one value in a group. */
   boolean isGrouped(Expression value) {
-    return keys.contains(value) || !Expressions.dependsOnRecord(value);
+    return keys.contains(value) || !rules.dependsOnRecord(value);
   }
 
   /** Returns a record expression's value in a group: it must be a key or constant in the window. */
@@ -121,7 +122,7 @@ final class Aggregation implements Grouping {
     if (index >= 0) {
       return new GroupKeyReference(value.type(), index);
     }
-    if (Expressions.dependsOnRecord(value)) {
+    if (rules.dependsOnRecord(value)) {
       throw new SqlException(
               source, "column " + name + " must be in GROUP BY or inside an aggregate")
           .withUnknownName(QueryBinder.GROUP_KEY_NAME);

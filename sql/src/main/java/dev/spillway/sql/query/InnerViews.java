@@ -27,6 +27,9 @@ import org.apache.calcite.sql.SqlNode;
  * offers their fields as columns. Only those that the finished view reads become outputs.
  */
 final class InnerViews {
+  static final String LATE_LOOKUP_REASON =
+      "a keyed table is joined before the first aggregate, or directly after one; move the join into the subquery, AS OF its window_time";
+
   /** Each one stores and commits results of its own. Inlining can double them with each view. */
   private static final int MAX_AGGREGATION_COUNT = 16;
 
@@ -61,6 +64,10 @@ final class InnerViews {
 
   ViewBuilder getFirst() {
     return views.getFirst();
+  }
+
+  ViewBuilder getView(int index) {
+    return views.get(index);
   }
 
   void setUpstreamName(String name) {
@@ -154,7 +161,9 @@ final class InnerViews {
     }
     List<ViewDefinition> inputs = new ArrayList<>();
     for (ViewBuilder view : views) {
-      inputs.add(view.build(source, 0, outer.name(), "", outputsByView.get(inputs.size())));
+      ViewDefinition input =
+          view.build(source, 0, outer.name(), "", outputsByView.get(inputs.size()));
+      inputs.add(InnerConditions.reportFailuresByRow(source, input, view.getRules()));
     }
     return outer
         .mapRecordExpressions(
@@ -180,9 +189,7 @@ final class InnerViews {
       throw new SqlException(source, ViewBuilder.LATE_UDF_REASON);
     }
     if (outer.listRecordExpressions().stream().anyMatch(Lookup::occursIn)) {
-      throw new SqlException(
-          source,
-          "a keyed table is joined before the first aggregate, or directly after one; move the join into the subquery, AS OF its window_time");
+      throw new SqlException(source, LATE_LOOKUP_REASON);
     }
   }
 }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -39,8 +40,13 @@ final class JoinedGroups implements Grouping {
 
   private final List<Expression> mainOperands = new ArrayList<>();
   private List<Expression> rowKeys = List.of();
+  private Optional<Expression> nullMarker = Optional.empty();
 
-  JoinedGroups(InnerViews inputs, int mainSide) {
+  /** The sides of which each row of the join has a row. */
+  private final List<Integer> requiredSides;
+
+  JoinedGroups(InnerViews inputs, int mainSide, List<Integer> requiredSides) {
+    this.requiredSides = requiredSides;
     this.inputs = inputs;
     this.mainSide = mainSide;
   }
@@ -67,6 +73,55 @@ final class JoinedGroups implements Grouping {
           .forEach(key -> addKey("key", Map.of(mainSide, key)));
     }
     rowKeys = mainKeys.stream().map(valuesBySide.get(mainSide)::get).toList();
+    nullMarker = inputs.getView(mainSide).findNullMarker().map(valuesBySide.get(mainSide)::get);
+  }
+
+  /** Adds the last join key of a FULL JOIN: see {@link #findNullMarker}. */
+  void addNullMarker(Expression mainValue, Expression partnerValue) {
+    nullMarker = Optional.of(addJoinKey(mainValue, partnerValue));
+  }
+
+  /**
+   * Returns the row key that tells apart the rows of a FULL JOIN that have a NULL key, and so no
+   * match. It is NULL in all other rows, and no query can name it.
+   */
+  Optional<Expression> findNullMarker() {
+    return nullMarker;
+  }
+
+  /** Returns whether a key of this join, or of one that it reads, can fail. */
+  boolean needsGuards() {
+    return requiredSides.stream().anyMatch(this::needsGuards);
+  }
+
+  private boolean needsGuards(int side) {
+    ViewBuilder view = inputs.getView(side);
+    return (side == mainSide && mainOperands.stream().anyMatch(view.getRules()::needsGuard))
+        || view.needsJoinGuards();
+  }
+
+  /** Lets the terms of {@code condition} that read one side exclude its rows before their keys. */
+  void copyConditionToSides(Expression condition) {
+    for (int side : requiredSides) {
+      if (!needsGuards(side)) {
+        continue;
+      }
+      Map<Expression, Expression> sideValues = new HashMap<>();
+      valuesBySide.get(side).forEach((value, reference) -> sideValues.put(reference, value));
+      Predicate<Expression> isForeign =
+          node ->
+              Lookup.isLookup(node)
+                  || ((node instanceof GroupKeyReference || node instanceof AggregateReference)
+                      && !sideValues.containsKey(node));
+      for (Expression copy :
+          Guards.copyConditions(
+              Expressions.getConjuncts(condition), term -> !term.containsMatch(isForeign))) {
+        inputs
+            .getView(side)
+            .addFilter(
+                Expressions.replaceLeaves(copy, leaf -> sideValues.getOrDefault(leaf, leaf)));
+      }
+    }
   }
 
   /** Takes the place of {@link #addMainKeys} in a FULL JOIN, which has no main side. */

@@ -113,7 +113,9 @@ final class LookupJoinBinder {
     if (!view.hasAggregation() && time != Expression.Variable.ARRIVAL_TIME) {
       throw new SqlException(
           snapshot.getPeriod(),
-          "a join before the aggregate is AS OF the arrival time; name a column that is declared AS PROCTIME()");
+          view.readsInnerViews()
+              ? InnerViews.LATE_LOOKUP_REASON
+              : "a join before the aggregate is AS OF the arrival time; name a column that is declared AS PROCTIME()");
     }
     if (view.hasAggregation() && !time.equals(WindowBinder.getWindowTime())) {
       throw new SqlException(
@@ -163,9 +165,7 @@ final class LookupJoinBinder {
             .filter(term -> !term.containsMatch(marker::equals))
             .filter(term -> !term.containsMatch(Expression.Variable.ROW_NUMBER::equals))
             .toList();
-    return guards.isEmpty() || key.arguments().isEmpty()
-        ? key
-        : Expressions.selectIf(Expressions.conjoin(guards), key);
+    return key.arguments().isEmpty() ? key : Guards.guardValue(guards, key);
   }
 
   private static Expression checkKey(SqlNode source, Expression value) {

@@ -78,7 +78,7 @@ public final class QueryBinder {
     public ViewDefinition toView(String name, String sql) {
       Scope scope = relation.scope();
       List<NamedExpression> outputs =
-          relation.view().hasAggregation()
+          relation.view().hasAggregation() && getRules().isFirstLevel()
               ? scope.listFields()
               : RowStreams.formatFields(source, scope);
       if (outputs.stream().anyMatch(output -> output.name().equals("_error"))) {
@@ -291,7 +291,8 @@ public final class QueryBinder {
               .formatted(name, LookupJoinBinder.SYNTAX));
     }
     return new Relation(
-        new ViewBuilder(table), Scope.of(name, table.columns(), table.computedColumns()));
+        new ViewBuilder(table, getRules()),
+        Scope.of(name, table.columns(), table.computedColumns()));
   }
 
   private Relation inlineView(SqlIdentifier identifier, String sql) {
@@ -433,13 +434,21 @@ public final class QueryBinder {
             : overClauses.getDeduplication();
     if (deduplication != null) {
       view.addDeduplication(deduplication, isTextMaterialized);
-      qualifyTerms.replaceAll(deduplication::toGroupExpression);
+      List<Expression> terms = List.copyOf(qualifyTerms);
+      for (int index = 0; index < terms.size(); index++) {
+        qualifyTerms.set(
+            index, deduplication.toQualifiedExpression(terms.get(index), terms.subList(0, index)));
+      }
       output =
           new Relation(
               view,
               output
                   .scope()
-                  .mapFields(field -> deduplication.toGroupExpression(field.expression())));
+                  .mapFields(
+                      field ->
+                          qualify == null
+                              ? deduplication.toGroupExpression(field.expression())
+                              : deduplication.toQualifiedExpression(field.expression(), terms)));
     }
     qualifyTerms.forEach(view::addFilter);
     return output;
@@ -551,6 +560,10 @@ public final class QueryBinder {
 
   static SqlNode removeAlias(SqlNode item) {
     return item.getKind() == SqlKind.AS ? ((SqlCall) item).operand(0) : item;
+  }
+
+  private PlanRules getRules() {
+    return new PlanRules(userFunctions.getFeatureLevel());
   }
 
   private ExpressionBinder createBinder(Relation relation) {

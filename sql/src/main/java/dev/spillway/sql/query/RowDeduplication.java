@@ -45,6 +45,7 @@ final class RowDeduplication implements Grouping {
   private final List<Expression> partitionValues;
   private final List<Expression> keys;
   private final SortKey order;
+  private final PlanRules rules;
   private final AggregateBinder aggregateBinder;
 
   /** The columns of a view that it belongs to. A reader of that view keeps their aggregates. */
@@ -59,7 +60,8 @@ final class RowDeduplication implements Grouping {
     this.source = source;
     this.partitionValues = partitionValues;
     this.order = order;
-    keys = partitionValues.stream().filter(Expressions::dependsOnRecord).distinct().toList();
+    rules = PlanRules.of(recordBinder);
+    keys = partitionValues.stream().filter(rules::dependsOnRecord).distinct().toList();
     Expression time = order.expression();
     aggregateBinder =
         new AggregateBinder(
@@ -156,7 +158,7 @@ final class RowDeduplication implements Grouping {
     if (keys.contains(value)) {
       return new Expression.GroupKeyReference(value.type(), keys.indexOf(value));
     }
-    if (!Expressions.dependsOnRecord(value)) {
+    if (!rules.dependsOnRecord(value)) {
       return value;
     }
     // The aggregates skip NULL, so one more tells whether the value is that of the kept row.
@@ -165,6 +167,32 @@ final class RowDeduplication implements Grouping {
     return Expressions.selectIf(
         aggregateBinder.addOrderedValue(function, Expressions.isPresent(value), Literal.TRUE),
         aggregateBinder.addOrderedValue(function, value, Literal.TRUE));
+  }
+
+  /**
+   * As {@link #toGroupExpression}, for a {@code value} that the query computes after the rank and
+   * the {@code conditions} of its QUALIFY. The calls that can fail run on the kept row. A UDF and
+   * the members of a nested value cannot, so those run on each record that passes the conditions.
+   */
+  Expression toQualifiedExpression(Expression value, List<Expression> conditions) {
+    if (!rules.needsGuard(value)
+        || !rules.dependsOnRecord(value)
+        || keys.contains(value)
+        || value.equals(order.expression())) {
+      return toGroupExpression(value);
+    }
+    if (!value.containsMatch(RowDeduplication::canFailOnRecord)) {
+      return value.mapArguments(argument -> toQualifiedExpression(argument, conditions));
+    }
+    List<Expression> guards =
+        conditions.stream().filter(rules::dependsOnRecord).map(Guards::ignoreFailure).toList();
+    return toGroupExpression(Guards.guardValue(guards, value));
+  }
+
+  private static boolean canFailOnRecord(Expression node) {
+    return node instanceof Expression.UdfCall
+        || (node.arguments().stream().anyMatch(argument -> !Types.isScalar(argument.type()))
+            && Guards.canFail(node));
   }
 
   void retainValues(List<NamedExpression> fields) {

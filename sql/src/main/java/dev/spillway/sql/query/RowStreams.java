@@ -51,7 +51,8 @@ final class RowStreams {
     if (value.type().kind().isJsonText()) {
       return Expressions.call(value.type(), ScalarFunction.FORMAT_NESTED, value);
     }
-    if (value.type().kind() != TypeKind.ROW) {
+    // A deduplication refuses a column of the kind ROW when its view is built.
+    if (value.type().kind() != TypeKind.ROW || !(value instanceof Expression.ColumnReference)) {
       return value;
     }
     List<DataType.Field> types = new ArrayList<>();

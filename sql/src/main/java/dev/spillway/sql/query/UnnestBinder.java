@@ -6,11 +6,14 @@ import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.ElementReference.Part;
 import dev.spillway.engine.plan.NamedExpression;
+import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.plan.Unnest;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.ExpressionBinder;
 import dev.spillway.sql.expression.Scope;
 import dev.spillway.sql.function.BuiltinFunctions;
+import dev.spillway.sql.function.Expressions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -79,5 +82,38 @@ final class UnnestBinder {
       return input.join(alias, List.of(new NamedExpression(alias, value.expression())));
     }
     return input.join(alias, QueryBinder.renameFields(fields, names.subList(2, names.size())));
+  }
+
+  /** The leading {@code conditions} that read no element run once for each record. */
+  static int countMovedConditions(List<Expression> conditions) {
+    return (int) conditions.stream().takeWhile(UnnestBinder::readsNoElement).count();
+  }
+
+  /** Returns the filter of the records, given the {@code conditions} that follow the UNNEST. */
+  static Expression createRecordFilter(
+      Unnest unnest, List<Expression> conditions, PlanRules rules) {
+    List<Expression> moved = conditions.subList(0, countMovedConditions(conditions));
+    List<Expression> filters = new ArrayList<>(List.of(unnest.recordFilter()));
+    // An inner UNNEST is itself a condition: a record without elements has no row.
+    boolean needsElements = !unnest.isOuter() && moved.stream().anyMatch(rules::needsGuard);
+    if (needsElements
+        || (moved.size() < conditions.size()
+            && rules.needsLookupGuard(List.of(unnest.recordFilter(), unnest.collection())))) {
+      filters.addAll(Guards.copyConditions(conditions, UnnestBinder::readsNoElement));
+    }
+    if (needsElements) {
+      Expression size =
+          Expressions.call(DataType.INT, ScalarFunction.CARDINALITY, unnest.collection());
+      filters.add(
+          Guards.ignoreFailure(
+              Expressions.callBoolean(
+                  ScalarFunction.GREATER_THAN, size, new Expression.Literal(DataType.INT, 0L))));
+    }
+    filters.addAll(moved);
+    return Guards.conjoin(filters);
+  }
+
+  private static boolean readsNoElement(Expression condition) {
+    return !condition.containsMatch(Expression.ElementReference.class::isInstance);
   }
 }

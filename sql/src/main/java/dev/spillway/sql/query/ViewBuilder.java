@@ -4,6 +4,7 @@ import dev.spillway.engine.plan.Aggregate;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.engine.plan.TopK;
 import dev.spillway.engine.plan.Unnest;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.ViewShape;
@@ -35,6 +36,8 @@ final class ViewBuilder {
   /** The table that it reads, or that its first inner view does. */
   private final TableDefinition table;
 
+  private final PlanRules rules;
+
   /** Null unless it reads the rows of other aggregations. */
   private final @Nullable InnerViews inputs;
 
@@ -52,14 +55,16 @@ final class ViewBuilder {
   private @Nullable Ranking ranking;
   private Optional<String> upstreamName = Optional.empty();
 
-  ViewBuilder(TableDefinition table) {
+  ViewBuilder(TableDefinition table, PlanRules rules) {
     this.table = table;
+    this.rules = rules;
     inputs = null;
   }
 
   private ViewBuilder(InnerViews inputs) {
     this.inputs = inputs;
     table = inputs.getFirst().table;
+    rules = inputs.getFirst().rules;
     recordFilters.add(inputs.getErrorCheck());
   }
 
@@ -97,6 +102,26 @@ final class ViewBuilder {
         : IntStream.range(0, keys.size()).mapToObj(getKey).toList();
   }
 
+  /** See {@link JoinedGroups#findNullMarker}. */
+  Optional<Expression> findNullMarker() {
+    return aggregation instanceof JoinedGroups joined
+        ? joined.findNullMarker().filter(marker -> listRowKeys().contains(marker))
+        : Optional.empty();
+  }
+
+  /** Returns whether a condition on its rows would protect the key of a join of aggregations. */
+  boolean needsJoinGuards() {
+    return ranking == null && aggregation instanceof JoinedGroups joined && joined.needsGuards();
+  }
+
+  PlanRules getRules() {
+    return rules;
+  }
+
+  boolean readsInnerViews() {
+    return inputs != null;
+  }
+
   TableDefinition getTable() {
     return table;
   }
@@ -132,6 +157,9 @@ final class ViewBuilder {
       rankFilters.add(condition);
     } else if (aggregation != null) {
       groupFilters.add(condition);
+      if (aggregation instanceof JoinedGroups joined) {
+        joined.copyConditionToSides(condition);
+      }
     } else {
       recordFilters.add(condition);
     }
@@ -241,13 +269,7 @@ final class ViewBuilder {
             .map(aggregate -> aggregate.mapExpressions(this::toRecordExpression))
             .toList();
     List<Expression> conditions = Expressions.getConjuncts(Expressions.conjoin(recordFilters));
-    List<Expression> recordConditions =
-        conditions.stream()
-            .takeWhile(
-                condition ->
-                    unnest != null
-                        && !condition.containsMatch(Expression.ElementReference.class::isInstance))
-            .toList();
+    int movedCount = unnest == null ? 0 : UnnestBinder.countMovedConditions(conditions);
     ViewDefinition view =
         new ViewDefinition(
             id,
@@ -255,13 +277,12 @@ final class ViewBuilder {
             sql,
             table.id(),
             aggregation == null ? RowStreams.selectWindow(source, window) : getWindow(),
-            Optional.ofNullable(unnest).map(added -> finishUnnest(added, recordConditions)),
-            toRecordExpression(
-                JoinGuards.conjoin(conditions.subList(recordConditions.size(), conditions.size()))),
+            Optional.ofNullable(unnest).map(added -> finishUnnest(added, conditions)),
+            toRecordExpression(Guards.conjoin(conditions.subList(movedCount, conditions.size()))),
             keys.stream().map(this::toRecordExpression).toList(),
             aggregates,
-            Expressions.conjoin(List.of(updateFilter, JoinGuards.conjoin(groupFilters))),
-            Optional.ofNullable(ranking).map(rank -> rank.toTopK(Expressions.conjoin(rankFilters))),
+            Expressions.conjoin(List.of(updateFilter, Guards.conjoin(groupFilters))),
+            Optional.ofNullable(ranking).map(this::finishRanking),
             aggregation == null ? RowStreams.listOutputs(outputs) : outputs,
             aggregation == null
                 ? new ViewShape.RowStream()
@@ -295,12 +316,16 @@ final class ViewBuilder {
     return inputs.attachTo(source, view, Optional.empty());
   }
 
-  /** Leading {@code conditions} that read no element run before the collection is read. */
+  private TopK finishRanking(Ranking added) {
+    TopK topK = added.toTopK(Expressions.conjoin(rankFilters));
+    List<Expression> filters = List.of(topK.filter());
+    return rules.needsLookupGuard(filters) ? topK.withFilter(Guards.conjoin(filters)) : topK;
+  }
+
+  /** {@code conditions} are those that follow the UNNEST in the query. */
   private Unnest finishUnnest(Unnest added, List<Expression> conditions) {
-    List<Expression> filters = new ArrayList<>(conditions);
-    filters.addFirst(added.recordFilter());
     return new Unnest(
-        toRecordExpression(JoinGuards.conjoin(filters)),
+        toRecordExpression(UnnestBinder.createRecordFilter(added, conditions, rules)),
         toRecordExpression(added.collection()),
         added.isOuter());
   }

@@ -138,7 +138,8 @@ public final class WindowBinder {
                   stepMillis,
                   sizeMillis < stepMillis ? "; the " + stepName + " comes before the size" : ""));
     }
-    long offsetMillis = operands.offset() == null ? 0 : bindOffset(operands.offset());
+    long offsetMillis =
+        operands.offset() == null ? 0 : bindOffset(operands.offset(), PlanRules.of(binder));
     return new Window(operands.kind(), sizeMillis, stepMillis, offsetMillis)
         .withEventTime(eventTime);
   }
@@ -234,15 +235,17 @@ public final class WindowBinder {
   }
 
   /** An offset is often that of a time zone: negative, or in hours and minutes. */
-  private static long bindOffset(SqlNode offset) {
+  private static long bindOffset(SqlNode offset, PlanRules rules) {
     if (offset.getKind() == SqlKind.MINUS_PREFIX) {
-      return -Literals.getIntervalMillis(((SqlCall) offset).operand(0));
+      return -bindOffset(((SqlCall) offset).operand(0), rules);
     }
     if (offset instanceof SqlIntervalLiteral literal
         && literal.getTypeName() == SqlTypeName.INTERVAL_HOUR_MINUTE) {
       try {
-        return SqlParserUtil.intervalToMillis(
-            literal.getValueAs(SqlIntervalLiteral.IntervalValue.class));
+        var interval = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+        // The conversion reads only the quoted text, and a sign may precede that.
+        return SqlParserUtil.intervalToMillis(interval)
+            * (rules.isFirstLevel() ? 1 : interval.getSign());
       } catch (RuntimeException e) {
         throw new SqlException(offset, "expected an offset such as INTERVAL '5:30' HOUR TO MINUTE");
       }
