@@ -881,6 +881,16 @@ components:
             misplaced_chunk_count: {$ref: "#/components/schemas/Count"}
             warnings: {type: array, items: {type: string}}
         damaged_windows: {$ref: "#/components/schemas/DamagedWindows"}
+        lost_commits:
+          type: array
+          description: Commits that a returning voter had, after the others had resumed from old disks.
+          items:
+            type: object
+            required: [from, to, message]
+            properties:
+              from: {type: string, format: date-time}
+              to: {type: string, format: date-time}
+              message: {type: string}
         unavailable_data:
           type: [object, "null"]
           description: The stored chunks without a copy on a live node.

@@ -51,6 +51,9 @@ function* findNodeAlerts(status) {
   if (status.unavailable_data) {
     yield { severity: "error", title: "Stored data is unavailable", detail: status.unavailable_data.message };
   }
+  for (const { message } of status.lost_commits) {
+    yield { severity: "warning", title: "Commits were lost", detail: message };
+  }
   for (const { id, state, disk_full, overload_reason, http_address } of status.nodes) {
     if (state === "down") {
       yield { severity: "warning", title: `Node ${id} is down`, detail: http_address };

@@ -8,6 +8,7 @@
  * @typedef {{node: number, sequencer_leader: number | null, plan: string, plan_epoch: number,
  *   worker_count: number, key_group_count: number, nodes: NodeStatus[], serving: boolean, time: string,
  *   dead_letter_count: number, tables: TableStatus[], unavailable_data: {message: string} | null,
+ *   lost_commits: {message: string}[],
  *   producers: {table: string, non_idempotent_clients: RejectedClient[]}[]}} Status
  * @typedef {{time: string, input_rate: number, delay_ms: number | null, worker_count: number}} Sample
  * @typedef {{name: string, type: string}} Column

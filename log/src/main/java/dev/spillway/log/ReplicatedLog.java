@@ -506,6 +506,9 @@ public final class ReplicatedLog {
         || isVoter != voter.id().isPresent()) {
       return Optional.of("the Raft group is replacing a voter");
     }
+    if (repair.hasMovableChunksInOneZone()) {
+      return Optional.of("chunks with all their copies in one zone are being moved");
+    }
     return repair.isRestored()
         ? Optional.empty()
         : Optional.of(
@@ -519,6 +522,7 @@ public final class ReplicatedLog {
   private void stepRepair() {
     if (isServing()) {
       repair.step();
+      consensus.getLossDetector().submitFindings(getState(), this::submit);
     }
   }
 

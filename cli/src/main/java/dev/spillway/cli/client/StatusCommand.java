@@ -86,6 +86,9 @@ public final class StatusCommand extends ClientCommand {
         .path("damaged_windows")
         .forEach(
             window -> getOutput().println("damaged: " + SkipWindowsCommand.formatWindow(window)));
+    status
+        .path("lost_commits")
+        .forEach(loss -> getOutput().println("lost: " + loss.path("message").asText()));
     JsonNode catalog = client.getJson("/v1/catalog");
     printTable(
         List.of("TABLE", "DELIVERY", "PRIMARY_KEY", "STORED_BYTES"),

@@ -35,6 +35,7 @@ import dev.spillway.transport.PeerListener;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -64,6 +65,7 @@ public final class Consensus implements PeerListener {
   private final IdentityManager identities;
   private final LogComparison comparison;
   private final MissingVoters missingVoters = new MissingVoters();
+  private final CommitLossDetector lossDetector;
   private final ClusterFile clusterFile;
   private final EarlyHeartbeats earlyHeartbeats;
   private final Map<Integer, Integer> exitedIncarnationByNodeId = new HashMap<>();
@@ -98,6 +100,7 @@ public final class Consensus implements PeerListener {
     identities =
         new IdentityManager(
             config, environment, random, network, clusterFile, this::isSoleVoter, this::reloadLog);
+    lossDetector = new CommitLossDetector(config.nodeId());
     comparison = new LogComparison(config, random, identities::isWholeCluster);
   }
 
@@ -114,6 +117,7 @@ public final class Consensus implements PeerListener {
     comparedIdentity = network.getIdentity();
     isLogIdentified = !network.getIdentity().isNone();
     setStoredLog(stored);
+    state.findLog().ifPresent(lossDetector::recordOwnLog);
     lastTickMillis = environment.clock().getMonotonicMillis();
     environment.network().listen(PeerChannel.CONSENSUS, environment.consensusLoop(), this);
     // Only the end of a connection of Raft starts an election.
@@ -141,6 +145,10 @@ public final class Consensus implements PeerListener {
   /** Returns why this node may have no leader, if it knows. Any thread may call. */
   public Optional<String> findLeaderlessReason() {
     return identities.getConflict().or(() -> missingVotersReason);
+  }
+
+  public CommitLossDetector getLossDetector() {
+    return lossDetector;
   }
 
   /** See {@link IdentityManager#isDisplaced}. */
@@ -304,6 +312,9 @@ public final class Consensus implements PeerListener {
       comparison.reset();
     }
     if (!isReceivingFeed) {
+      if (state instanceof Running running && !running.replica().hasLeader()) {
+        lossDetector.recordOwnLog(running.log());
+      }
       // A running replica compares nothing. Its query tells restarted nodes its address.
       LogQuery query = comparison.getQuery(environment.clock().getMonotonicMillis());
       network.broadcast(PeerChannel.CONSENSUS, query.encode());
@@ -403,10 +414,12 @@ public final class Consensus implements PeerListener {
               VoterId id,
               int term,
               LogPosition floor,
-              Optional<RaftImage> copy) -> {
+              Optional<RaftImage> copy,
+              List<Integer> silentIds) -> {
         LOGGER.info("{} resumes in term {}; the best log ends at {}", id.getId(), term, floor);
         RaftImage resumed = copy.or(state::findLog).orElseThrow();
         resumed.setTerm(term, Optional.of(id));
+        lossDetector.recordResumption(silentIds, term, floor, resumed);
         startReplica(resumed, floor);
       }
     }

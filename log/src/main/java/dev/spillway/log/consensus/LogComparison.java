@@ -9,6 +9,7 @@ import dev.spillway.log.consensus.message.MemberAddresses;
 import dev.spillway.log.consensus.store.LogPosition;
 import dev.spillway.log.consensus.store.RaftImage;
 import dev.spillway.log.consensus.store.VoterId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -25,6 +26,9 @@ import java.util.random.RandomGenerator;
  * enough voters that every commit is on an intact disk among them, twice. The first round finds the
  * highest term. The second raises the running voters above it, so that no earlier leader can commit
  * anything more, and finds the best log. The node resumes with that log as its floor.
+ *
+ * <p>Two of five disks may be old, and they can have committed together with a silent voter. So all
+ * five must answer, unless three logs end together. See journal/old-disks.md.
  */
 final class LogComparison {
   /** What the node may do. */
@@ -37,8 +41,10 @@ final class LogComparison {
    * Run as {@code id}, in {@code term} with no vote left, and support no log below {@code floor}.
    *
    * @param copy the best log, if it must replace the node's own
+   * @param silentIds the nodes of the voters that have not answered
    */
-  record Resume(VoterId id, int term, LogPosition floor, Optional<RaftImage> copy)
+  record Resume(
+      VoterId id, int term, LogPosition floor, Optional<RaftImage> copy, List<Integer> silentIds)
       implements Outcome {}
 
   /**
@@ -49,6 +55,12 @@ final class LogComparison {
   }
 
   private static final long ROUND_TIMEOUT_MILLIS = 3_000;
+
+  /** The logs of voters that stop together differ by less: about 130 ms of entries under load. */
+  private static final long MAX_LAG_ENTRY_COUNT = 16;
+
+  /** Any three of four answering nodes include an intact disk, and no commit needs fewer. */
+  private static final int MIN_CURRENT_LOG_COUNT = 3;
 
   private final LogConfig config;
   private final RandomGenerator random;
@@ -113,14 +125,19 @@ final class LogComparison {
   }
 
   private Optional<Outcome> resume(VoterId id, int term, LogSummary best) {
+    List<Integer> silentIds =
+        best.voters().stream()
+            .map(VoterId::nodeId)
+            .filter(nodeId -> !replies.containsKey(nodeId))
+            .toList();
     if (canKeepOwnLog(id, best)) {
-      return Optional.of(new Resume(id, term, best.position(), Optional.empty()));
+      return Optional.of(new Resume(id, term, best.position(), Optional.empty(), silentIds));
     }
     copySourceId = best.id().nodeId();
     return Optional.ofNullable(replies.get(copySourceId))
         .flatMap(LogReply::encodedImage)
         .map(encoded -> RaftImage.readFrom(new WireReader(encoded)).copyAsVoter(id))
-        .map(copy -> new Resume(id, term, best.position(), Optional.of(copy)));
+        .map(copy -> new Resume(id, term, best.position(), Optional.of(copy), silentIds));
   }
 
   /**
@@ -187,12 +204,27 @@ final class LogComparison {
           && lostCount < voterCount
           && (replies.size() > 1 || completeness.isWholeCluster(replies.keySet(), false));
     }
+    if (silentCount > 0 && !isEndConfirmed(best, replies.values())) {
+      return false;
+    }
     if (voterCount == 4 && silentCount == 1 && lostCount == 0 && best.learners().size() == 1) {
       // VoterManager enters and leaves this configuration only through others that commit on three
       // of the same five nodes.
       return replies.containsKey(best.learners().getFirst().nodeId());
     }
     return silentCount <= getMaxSilentCount(voterCount, lostCount);
+  }
+
+  /**
+   * Returns whether so many logs end with {@code best} that an old disk among them would have to be
+   * as old as an intact one is behind.
+   */
+  static boolean isEndConfirmed(LogSummary best, Collection<LogReply> replies) {
+    return replies.stream()
+            .flatMap(reply -> reply.log().stream())
+            .filter(log -> best.position().index() - log.position().index() <= MAX_LAG_ENTRY_COUNT)
+            .count()
+        >= MIN_CURRENT_LOG_COUNT;
   }
 
   /** Returns how many voters may stay silent if {@code lostCount} have lost their logs. */

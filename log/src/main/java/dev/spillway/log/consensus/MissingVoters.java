@@ -31,10 +31,11 @@ final class MissingVoters {
     return replies.values().stream()
         .flatMap(timed -> timed.reply.log().stream())
         .max(Comparator.comparing(LogSummary::position))
-        .flatMap(best -> describe(best.voters()));
+        .flatMap(this::describe);
   }
 
-  private Optional<String> describe(List<VoterId> voters) {
+  private Optional<String> describe(LogSummary best) {
+    List<VoterId> voters = best.voters();
     List<Integer> silentIds = new ArrayList<>();
     List<Integer> lostIds = new ArrayList<>();
     int runningCount = 0;
@@ -51,8 +52,16 @@ final class MissingVoters {
     }
     int neededCount =
         silentIds.size() - LogComparison.getMaxSilentCount(voters.size(), lostIds.size());
-    if (neededCount <= 0 || 2 * runningCount > voters.size()) {
+    if (2 * runningCount > voters.size()) {
       return Optional.empty();
+    }
+    if (neededCount <= 0) {
+      List<LogReply> received = replies.values().stream().map(TimedReply::reply).toList();
+      return silentIds.isEmpty() || LogComparison.isEndConfirmed(best, received)
+          ? Optional.empty()
+          : Optional.of(
+              "the logs of the voters that answer end at different times, so nodes %s may have commits that they all lack; start those, or force a recovery if they are lost"
+                  .formatted(silentIds));
     }
     if (neededCount > silentIds.size()) {
       return Optional.of(

@@ -5,6 +5,7 @@ import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.membership.PlacementPolicy;
 import dev.spillway.log.storage.ChunkStore;
 import java.util.HashSet;
 import java.util.List;
@@ -102,6 +103,25 @@ public final class ChunkRepair {
    */
   public boolean isRestored() {
     return scanMode != ScanMode.FIRST && unrestored.isEmpty();
+  }
+
+  /**
+   * Returns whether the loss of a zone would lose chunks that repair can still spread. A restore
+   * leaves such chunks, because it places them before any node has named its zone.
+   */
+  public boolean hasMovableChunksInOneZone() {
+    SequencerState current = state.get();
+    RepairPlan currentPlan = RepairPlan.create(current);
+    PlacementPolicy placement = current.getMembership().getPlacement();
+    return current.getChunks().getGroupSizes().keySet().stream()
+        .map(group -> group.nodeIds())
+        .filter(placement::isInOneZone)
+        .filter(replicas -> replicas.stream().anyMatch(current.getMembership()::isResponsive))
+        .flatMap(
+            replicas ->
+                currentPlan.listRepairerIds(replicas).stream()
+                    .map(id -> placement.isSameZone(id, replicas.getFirst())))
+        .anyMatch(isSameZone -> !isSameZone);
   }
 
   /** Returns a sequencer time, or 0. This node has stored all replicas assigned by then. */

@@ -46,6 +46,8 @@ public final class ChunkReplicator {
   /** The latencies of this many peers are probed, besides those that get the copies. */
   private static final int PROBED_PEER_COUNT = 3;
 
+  private static final long REGISTRATION_TIMEOUT_MILLIS = 5_000;
+
   private static final class Transfer {
     final DiskRecord chunk;
     final Consumer<ChunkDescriptor> onDurable;
@@ -98,7 +100,19 @@ public final class ChunkReplicator {
             .isInOneZone(membership.getResponsiveMembers().stream().map(Member::nodeId).toList())) {
       return Optional.of(StorageFailure.ONE_ZONE);
     }
+    if (membership.getLiveMembers().size() < getRequiredCopyCount()
+        && countExpectedMembers() < getRequiredCopyCount()) {
+      return Optional.of(StorageFailure.TOO_FEW_NODES);
+    }
     return hasDiskSpace() ? Optional.empty() : Optional.of(StorageFailure.DISKS_FULL);
+  }
+
+  /** Returns the members that are live, or may still be registering after a common restart. */
+  private long countExpectedMembers() {
+    long minSinceMillis = state.get().getTimeMillis() - REGISTRATION_TIMEOUT_MILLIS;
+    return state.get().getMembership().getMembers().stream()
+        .filter(member -> member.isLive() || member.sinceMillis() > minSinceMillis)
+        .count();
   }
 
   private boolean hasDiskSpace() {

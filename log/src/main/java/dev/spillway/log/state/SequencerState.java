@@ -56,6 +56,8 @@ public final class SequencerState {
   /** A dropped view or a lowered retention can free more chunks than one entry has time for. */
   private static final int MAX_RELEASED_CHUNKS_PER_ENTRY = 1_024;
 
+  private static final long MAX_UNIT_WAIT_MILLIS = 10_000;
+
   private final NodeTable nodes = new NodeTable();
   private final ChunkTable chunks = new ChunkTable();
   private final ResultIndex results = new ResultIndex(chunks);
@@ -218,10 +220,15 @@ public final class SequencerState {
     return !chunks.contains(chunkId) && nodes.isDecided(chunkId);
   }
 
-  /** Returns whether a live member has ingested input that a window still needs. */
+  /**
+   * Returns whether a live member has recently ingested input that a window still needs. Older
+   * input can wait without a limit, as for a UDF, and other nodes can compute it from its replicas.
+   */
   public boolean hasUnfinishedUnit(Member member) {
+    long minEndMillis = entryVersion > 9 ? timeMillis - MAX_UNIT_WAIT_MILLIS : Long.MIN_VALUE;
     return member.isLive()
         && windows.getSlices().stream()
+            .filter(slice -> slice.endMillis() >= minEndMillis)
             .anyMatch(slice -> slice.findUnit(member.incarnation()).isPresent());
   }
 
@@ -251,13 +258,15 @@ public final class SequencerState {
 
   /**
    * As {@link #continueAsNewCluster}, on other nodes. The replicas of the chunks depend only on the
-   * number of {@code seeds}, so each seed can compute its share.
+   * number of {@code seeds}, so each seed can compute its share. Like any new cluster, it has the
+   * highest feature level of this release.
    */
   public void startRestoredCluster(long newClusterId, Map<Integer, Address> seeds, long nowMillis) {
     for (Member old : getMembership().getMembers()) {
       deduplication.getMemory().removeNode(old.nodeId());
       featureLevels.removeNode(old.nodeId());
     }
+    featureLevels.raiseLevel(Release.CURRENT.maxLevel());
     nodes.replaceMembers(seeds, nowMillis);
     chunks.assignReplicas(seeds.keySet().stream().sorted().toList());
     results.resetBudget(seeds.size());
@@ -268,15 +277,18 @@ public final class SequencerState {
    * The previous cluster may have run until this entry, which is the first of the new one. Returns
    * the entry's time. Even with clocks that are behind, that is past every open slice and pane.
    */
-  private long openGap(long entryMillis) {
+  private long openGap(SequencerEntry entry) {
     long paneMillis = StageGraph.PANE_MILLIS;
-    long endMillis = Math.max(entryMillis, (timeMillis / paneMillis + 1) * paneMillis);
+    long endMillis = Math.max(entry.timeMillis(), (timeMillis / paneMillis + 1) * paneMillis);
     results.openGap(
         new LostHistory.Interval(timeMillis + 1, endMillis),
         Math.max(resumeMillis, endMillis),
         input.getEventCount(),
         viewId -> windows.findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow());
     windows.applyLostHistory();
+    if (entry.version() > 9) {
+      deduplication.recordRestore(catalog.nextId(), endMillis);
+    }
     resumeMillis = 0;
     return endMillis;
   }
@@ -288,7 +300,7 @@ public final class SequencerState {
 
   public void apply(SequencerEntry entry, StateListener listener) {
     entryCount++;
-    long entryMillis = resumeMillis == 0 ? entry.timeMillis() : openGap(entry.timeMillis());
+    long entryMillis = resumeMillis == 0 ? entry.timeMillis() : openGap(entry);
     if (entry.version() != entryVersion) {
       upgradeState(entry.version(), Math.max(timeMillis, entryMillis));
     }

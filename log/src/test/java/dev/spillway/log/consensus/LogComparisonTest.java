@@ -37,7 +37,8 @@ class LogComparisonTest {
   @Test
   void resumesWhenOneDiskIsEmpty() {
     assertThat(compareTwice(Optional.empty(), -1))
-        .contains(new LogComparison.Resume(VOTERS.getFirst(), 3, POSITION, Optional.empty()));
+        .contains(
+            new LogComparison.Resume(VOTERS.getFirst(), 3, POSITION, Optional.empty(), List.of(4)));
   }
 
   @Test

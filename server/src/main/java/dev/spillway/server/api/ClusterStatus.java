@@ -1,6 +1,7 @@
 package dev.spillway.server.api;
 
 import dev.spillway.codec.Release;
+import dev.spillway.log.state.LostCommits;
 import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.UnavailableData;
@@ -43,6 +44,7 @@ public record ClusterStatus(
     long replicatedUntilMillis,
     Optional<UnavailableData> unavailableData,
     List<DamagedWindow> damagedWindows,
+    List<LostCommits> lostCommits,
     PlacementReport placement) {
 
   /**

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.LostCommits;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.SequencerState;
@@ -61,6 +62,7 @@ final class StatusReader {
         log.getReplicatedUntilMillis(),
         log.findUnavailableData(),
         new LostInput(state).listDamagedWindows(),
+        LostCommits.readAll(state),
         PlacementReport.create(state, log.getVoterIds()));
   }
 

@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.Leadership;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.state.InitRefusal;
+import dev.spillway.log.state.LostCommits;
 import dev.spillway.log.state.LostInput.DamagedWindow;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.command.ClusterSettings;
@@ -188,6 +189,7 @@ final class FakeNode implements NodeService {
             FakeResults.ORIGIN_MILLIS,
             Optional.empty(),
             List.of(DAMAGED_WINDOW),
+            List.of(new LostCommits(2, 1_000, 3_000)),
             new PlacementReport(1, 0, 0, List.of("zone a is down"))));
   }
 

@@ -6,6 +6,7 @@ import dev.spillway.codec.FormatException;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.SequencerState;
+import dev.spillway.log.state.command.SequencerEntry;
 import io.microraft.MembershipChangeMode;
 import io.microraft.RaftEndpoint;
 import io.microraft.model.groupop.UpdateRaftGroupMembersOp;
@@ -70,6 +71,16 @@ public final class RaftImage {
   public LogPosition getLastPosition() {
     BaseLogEntry last = entries.isEmpty() ? snapshot.orElse(null) : entries.getLast();
     return last == null ? LogPosition.EMPTY : new LogPosition(last.getTerm(), last.getIndex());
+  }
+
+  /** Returns the sequencer's time in the last entry, or 0 if the snapshot covers all entries. */
+  public long getLastEntryMillis() {
+    for (LogEntry entry : entries.reversed()) {
+      if (entry.getOperation() instanceof ByteBuffer encoded) {
+        return SequencerEntry.decode(encoded).timeMillis();
+      }
+    }
+    return 0;
   }
 
   /** Returns the voters of the newest configuration in the log, committed or not. */

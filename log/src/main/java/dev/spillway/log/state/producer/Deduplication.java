@@ -94,6 +94,11 @@ public final class Deduplication {
     tables.forEach(table -> table.expire(nowMillis, gaps, isDefinedTable, entryVersion));
   }
 
+  /** See {@link ProducerTable#recordRestore}. */
+  public void recordRestore(int nextTableId, long nowMillis) {
+    kafka.recordRestore(nextTableId, nowMillis);
+  }
+
   /** Snapshots up to version 9 do not say which keys were forgotten by {@code nowMillis}. */
   public void resetKeyHorizons(long nowMillis) {
     keyed.getHorizons().resetTo(nowMillis - RETRY_PERIOD.toMillis());

@@ -45,6 +45,14 @@ final class ProducerTable {
   private int historyCount;
   private long highestExpiredId = Long.MIN_VALUE;
 
+  /**
+   * An unknown producer of a table with a lower id may have lost batches in a restore, so it must
+   * not resume. That lasts until its history would have expired, had the backup included it.
+   */
+  private int minResumableTableId;
+
+  private long restoreMillis;
+
   ProducerTable(ProducerKey.Kind kind, String description, int capacity, ProducerMemory memory) {
     this.memory = memory;
     this.kind = kind;
@@ -61,7 +69,8 @@ final class ProducerTable {
     boolean isVersion3 = entryVersion == 3;
     boolean isKafka = kind == ProducerKey.Kind.KAFKA;
     Key key = new Key(batch.key().producerId(), isKafka ? batch.partition() : 0);
-    boolean isPossiblyExpired = isKafka && key.producerId() <= highestExpiredId;
+    boolean isPossiblyExpired =
+        isKafka && key.producerId() <= highestExpiredId && batch.tableId() >= minResumableTableId;
     var histories = historiesByTable.get(batch.tableId());
     ProducerHistory history = histories == null ? null : histories.get(key);
     if (history == null) {
@@ -123,6 +132,12 @@ final class ProducerTable {
         "the key is from %s, and the table knows only keys after %s; an earlier attempt may be stored"
             .formatted(Instant.ofEpochMilli(creationMillis), Instant.ofEpochMilli(horizonMillis));
     return Optional.of(AppendResult.reject(Status.EXPIRED_KEY, cause));
+  }
+
+  /** The tables below {@code nextTableId} have lost their latest batches by {@code nowMillis}. */
+  void recordRestore(int nextTableId, long nowMillis) {
+    minResumableTableId = nextTableId;
+    restoreMillis = nowMillis;
   }
 
   KeyHorizons getHorizons() {
@@ -209,6 +224,10 @@ final class ProducerTable {
       }
     }
     horizons.removeDroppedTables(isDefinedTable);
+    if (minResumableTableId > 0
+        && restoreMillis < gaps.computeCutoffMillis(MAX_PRODUCER_AGE.toMillis(), nowMillis)) {
+      minResumableTableId = 0;
+    }
   }
 
   /** Keys stay past their promised time only in memory that no new producer or key needs. */
@@ -265,6 +284,9 @@ final class ProducerTable {
 
   void restore(WireReader reader) {
     highestExpiredId = reader.readLong();
+    if (reader.getVersion() > 9) {
+      recordRestore(reader.readVarInt(), reader.readVarLong());
+    }
     for (int count = reader.readCount(); count > 0; count--) {
       long producerId = reader.readVarLong();
       int tableId = reader.readVarInt();
@@ -276,7 +298,11 @@ final class ProducerTable {
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeLong(highestExpiredId).writeVarInt(historyCount);
+    writer.writeLong(highestExpiredId);
+    if (writer.getVersion() > 9) {
+      writer.writeVarInt(minResumableTableId).writeVarLong(restoreMillis);
+    }
+    writer.writeVarInt(historyCount);
     historiesByTable.forEach(
         (tableId, histories) ->
             histories.forEach(

@@ -89,6 +89,22 @@ class ProducerTableTest {
   }
 
   @Test
+  void unknownProducerOfARestoredTableResumesOnlyOnceItsStateWouldHaveExpired() {
+    append(3, 50, 0);
+    producers.recordRestore(OTHER_TABLE, nowMillis);
+    producers.expire(nowMillis, TimeGaps.NONE, tableId -> tableId != 3, SequencerEntry.VERSION);
+
+    assertThat(IntStream.range(0, 5).mapToObj(_ -> append(FLOODED_TABLE, 5, 10).status()))
+        .doesNotContain(Status.COMMITTED);
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> append(OTHER_TABLE, 5, 10).status()))
+        .endsWith(Status.COMMITTED);
+    nowMillis += Duration.ofDays(8).toMillis();
+    producers.expire(nowMillis, TimeGaps.NONE, _ -> true, SequencerEntry.VERSION);
+    assertThat(IntStream.range(0, 3).mapToObj(_ -> append(FLOODED_TABLE, 6, 10).status()))
+        .endsWith(Status.COMMITTED);
+  }
+
+  @Test
   void producerOfADroppedTableResumesInAnother() {
     append(FLOODED_TABLE, 5, 0);
     producers.expire(

@@ -92,7 +92,7 @@ class SourceStateTest {
                 new Range(16, 16, 18, 200, 200, 2)))
         .map(range -> sequenceRange(new SourceRange(range)) == Status.COMMITTED)
         .containsExactly(true, false, false, true, false, false, true, true);
-    var writer = new WireWriter(64);
+    var writer = new WireWriter(64).setVersion(SequencerEntry.VERSION);
     sources.writeTo(writer);
     sources =
         new WireReader(writer.toBuffer())

@@ -3,6 +3,7 @@ package dev.spillway.server.http.cluster;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.spillway.codec.Release;
+import dev.spillway.log.state.LostCommits;
 import dev.spillway.log.state.PlacementReport;
 import dev.spillway.log.state.UnavailableData;
 import dev.spillway.log.state.command.Command;
@@ -141,9 +142,18 @@ public final class StatusApi {
     json.set("placement", describePlacement(status.placement()));
     json.set(
         "damaged_windows", SkipApi.describeWindows(status.damagedWindows(), cluster.catalog()));
+    json.putArray("lost_commits")
+        .addAll(status.lostCommits().stream().map(StatusApi::describeLostCommits).toList());
     return json.set(
         "unavailable_data",
         status.unavailableData().map(StatusApi::describeUnavailableData).orElse(null));
+  }
+
+  private static ObjectNode describeLostCommits(LostCommits loss) {
+    return Json.createObject()
+        .put("from", Json.formatTime(loss.startMillis()))
+        .put("to", Json.formatTime(loss.endMillis()))
+        .put("message", loss.describe());
   }
 
   private static ObjectNode describePlacement(PlacementReport placement) {

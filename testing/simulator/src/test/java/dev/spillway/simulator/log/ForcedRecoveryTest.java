@@ -2,9 +2,13 @@ package dev.spillway.simulator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +41,26 @@ class ForcedRecoveryTest {
 
     cluster.append(1);
     cluster.assertNothingLost();
+  }
+
+  @Test
+  void soleSurvivorRefusesInputUntilALostNodeIsReplaced() {
+    cluster.cutAllPower();
+    cluster.start(0, true);
+    cluster.waitUntil(() -> cluster.getAnyLog().isServing());
+
+    AppendResult result =
+        cluster.await(
+            cluster
+                .getAnyLog()
+                .append(
+                    new ProducerBatch(1, 0, ProducerKey.ANONYMOUS, 1, 0, ByteBuffer.allocate(10))));
+
+    assertThat(result.status()).isEqualTo(AppendResult.Status.REFUSED);
+    assertThat(result.message()).contains("fewer nodes are running than input needs copies");
+    cluster.loseDisks(1);
+    cluster.start(1);
+    cluster.append(1);
   }
 
   @Test

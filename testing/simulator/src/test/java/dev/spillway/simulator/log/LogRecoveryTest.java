@@ -3,10 +3,13 @@ package dev.spillway.simulator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.state.KeyValueStore;
+import dev.spillway.log.state.LostCommits;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.simulator.environment.SimulatedDisk;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -261,5 +264,81 @@ class LogRecoveryTest {
 
     cluster.append(1);
     cluster.assertNothingLost();
+  }
+
+  @Test
+  void twoOldDisksAndTwoLaggingOnesWaitForTheFifthVoter() {
+    LogCluster cluster = new LogCluster(5, 1);
+    int leaderId = restartFourWithTwoOldDisks(cluster, 30);
+
+    cluster.runForMillis(120_000);
+
+    assertThat(cluster.logs.values()).noneMatch(ReplicatedLog::isServing);
+    assertThat(cluster.getAnyLog().getUnreadyReason().orElseThrow())
+        .contains("nodes [%d] may have commits that they all lack".formatted(leaderId));
+    cluster.start(leaderId);
+    cluster.append(1);
+    cluster.assertNothingLost();
+    assertThat(LostCommits.readAll(cluster.getAnyLog().getState())).isEmpty();
+  }
+
+  @Test
+  void commitsThatNoComparisonCanFindAreReportedWhenTheirVoterReturns() {
+    LogCluster cluster = new LogCluster(5, 1);
+    int leaderId = restartFourWithTwoOldDisks(cluster, 0);
+    long crashMillis = cluster.clocks.get(leaderId).getWallMillis();
+    cluster.waitUntil(() -> cluster.getAnyLog().isServing());
+    cluster.runForMillis(20_000);
+
+    cluster.start(leaderId);
+
+    cluster.waitUntil(() -> !LostCommits.readAll(cluster.getAnyLog().getState()).isEmpty());
+    assertThat(LostCommits.readAll(cluster.getAnyLog().getState()))
+        .singleElement()
+        .satisfies(
+            loss -> {
+              assertThat(loss.nodeId()).isEqualTo(leaderId);
+              assertThat(loss.endMillis()).isBetween(crashMillis - 1_000, crashMillis);
+              assertThat(loss.startMillis()).isBetween(crashMillis - 10_000, loss.endMillis() - 1);
+            });
+  }
+
+  @Test
+  void leaderThatReturnsAfterAPowerLossReportsNoLostCommits() {
+    LogCluster cluster = new ProposingCluster(5, 3, false).cluster;
+    cluster.append(30);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    cluster.cutAllPower();
+    IntStream.range(0, 5).filter(nodeId -> nodeId != leaderId).forEach(cluster::start);
+    cluster.append(1);
+    KeyValueStore values = cluster.getAnyLog().getState().getValues();
+    cluster.waitUntil(() -> !values.getByPrefix("resumed-without/").isEmpty());
+
+    cluster.start(leaderId);
+
+    cluster.waitUntil(() -> values.getByPrefix("resumed-without/").isEmpty());
+    assertThat(LostCommits.readAll(cluster.getAnyLog().getState())).isEmpty();
+  }
+
+  /**
+   * Two followers' disks are copied. The other two followers stop {@code batchCount} batches later,
+   * and miss 30 more. Returns the leader, which is not restarted.
+   */
+  private static int restartFourWithTwoOldDisks(LogCluster cluster, int batchCount) {
+    cluster.append(5);
+    int leaderId = cluster.getAnyLog().getLeaderId();
+    List<Integer> followerIds =
+        IntStream.range(0, 5).filter(nodeId -> nodeId != leaderId).boxed().toList();
+    Map<Integer, SimulatedDisk> oldDisks = new TreeMap<>();
+    for (int nodeId : followerIds.subList(0, 2)) {
+      oldDisks.put(nodeId, cluster.disks.get(nodeId).copyDurableContent());
+    }
+    cluster.append(batchCount);
+    followerIds.subList(2, 4).forEach(cluster::cutPower);
+    cluster.append(30);
+    cluster.cutAllPower();
+    cluster.disks.putAll(oldDisks);
+    followerIds.forEach(cluster::start);
+    return leaderId;
   }
 }

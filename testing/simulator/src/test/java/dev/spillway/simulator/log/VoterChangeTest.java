@@ -32,6 +32,8 @@ class VoterChangeTest {
 
     IntStream.range(nodeCount - deadCount, nodeCount).forEach(cluster::start);
     cluster.waitUntil(() -> !remaining.getVoterIds().contains(drainedId));
+    cluster.waitUntil(() -> cluster.logs.get(drainedId).getRemoval().isDone());
+    cluster.kill(drainedId);
     cluster.append(5);
     cluster.assertNothingLost();
   }
@@ -122,6 +124,11 @@ class VoterChangeTest {
       cluster.disks.put(oldId, oldDisk);
 
       IntStream.range(0, 5).filter(nodeId -> nodeId != missingId).forEach(cluster::start);
+      if (delayMillis % 2 == 1 && missingId != 4 && oldId != 4) {
+        // With node 4 behind too, a second old disk could hide commits. See journal/old-disks.md.
+        cluster.runForMillis(10_000);
+        cluster.start(missingId);
+      }
 
       cluster.assertNothingLost();
     }

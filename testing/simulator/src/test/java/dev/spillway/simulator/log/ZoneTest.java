@@ -42,6 +42,22 @@ class ZoneTest {
     cluster.assertNothingLost();
   }
 
+  /** As after a restore, the chunks were placed without the zones. */
+  @Test
+  void nodesAreNotAllReadyWhileOneZoneHasAllCopiesOfAChunk() {
+    LogCluster cluster = new LogCluster(9, 1);
+    cluster.append(900);
+    cluster.cutAllPower();
+
+    for (int nodeId = 0; nodeId < 9; nodeId++) {
+      cluster.zones.put(nodeId, "zone-" + nodeId / 3);
+      cluster.start(nodeId);
+    }
+    cluster.waitUntilReady();
+
+    assertThat(listChunks(cluster)).allMatch(chunk -> countZones(cluster, chunk.replicas()) > 1);
+  }
+
   @Test
   void nodesOfEqualZonesGetEqualShares() {
     LogCluster cluster = createCluster("aaabbbccc", 1);
