@@ -719,6 +719,7 @@ components:
         window_end: {$ref: "#/components/schemas/Time"}
         acknowledged_count: {$ref: "#/components/schemas/Count"}
         skipped: {const: true, description: "Present if an operator gave the window up for lost data. It then has no rows."}
+        incomplete: {const: true, description: "Present if the window can lack events that a restore or a forced recovery has lost."}
         dead_letter_count: {$ref: "#/components/schemas/Count"}
         row_count: {$ref: "#/components/schemas/Count"}
         rows: {type: array, items: {type: object}}

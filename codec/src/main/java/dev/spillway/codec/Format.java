@@ -15,7 +15,7 @@ public enum Format {
   PLAN("plan", 1, 4),
   DISK_RECORD("disk record", 2, 2),
   CLUSTER_FILE("cluster file", 2, 4),
-  RESULT_ARCHIVE("result archive", 1, 2),
+  RESULT_ARCHIVE("result archive", 1, 2, 3),
   AGGREGATE_STATE("aggregate state", 2, 3),
   PACKED_PANES("packed panes", 1, 1),
   STEP_BLOCKS("step blocks", 1, 1),

@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.engine.plan.TableDefinition;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.Pane;
@@ -45,6 +46,16 @@ public record LostInput(SequencerState state) {
 
   /** Returns the windows that {@code Command.SkipWindows} would give up now. */
   public List<DamagedWindow> listDamagedWindows() {
+    if (!listUnstartedIds().isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(
+            streamDamagedClosedWindows(),
+            findLostState().stream().flatMap(LostState::streamDamagedWindows))
+        .toList();
+  }
+
+  private Stream<DamagedWindow> streamDamagedClosedWindows() {
     return streamClosedIntervals()
         .filter(interval -> findDamage(interval) == Damage.INPUT)
         .map(PendingInterval::getWindow)
@@ -56,12 +67,44 @@ public record LostInput(SequencerState state) {
                     window.getName(),
                     window.startMillis(),
                     window.endMillis(),
-                    window.getRecordCount()))
+                    window.getRecordCount()));
+  }
+
+  /** Feature level 1 can skip state only once a closed window needs it. */
+  private Optional<LostState> findLostState() {
+    return state.getEntryVersion() > 9
+            && state.getChunks().hasUnreadableChunks(state.getMembership())
+        ? Optional.of(new LostState(state))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the seeds of a restored cluster that hold chunks, and have never run. Their copies are
+   * not lost, so nothing can be skipped yet.
+   */
+  private List<Integer> listUnstartedIds() {
+    return state.getMembership().getMembers().stream()
+        .filter(member -> member.incarnation() == 0 && state.getEntryVersion() > 9)
+        .map(Member::nodeId)
+        .filter(state.getChunks()::hasReplicaOn)
         .toList();
   }
 
   /** Returns why the input of {@code table} must be refused. */
   public Optional<Refusal> findRefusal(TableDefinition table) {
+    return findLossRefusal(table)
+        .map(
+            refusal ->
+                listUnstartedIds().isEmpty()
+                    ? refusal
+                    : Refusal.forOneNode(
+                        table.id(),
+                        Refusal.Cause.LOST_DATA,
+                        "table %s: its restored data is on nodes %s, which have not started yet; start them, with empty directories if their disks are lost"
+                            .formatted(table.name(), listUnstartedIds())));
+  }
+
+  private Optional<Refusal> findLossRefusal(TableDefinition table) {
     if (hasUnreadableRows(table.id())) {
       return Optional.of(
           Refusal.forOneNode(
@@ -93,8 +136,10 @@ public record LostInput(SequencerState state) {
 
   /** Applies {@code Command.SkipWindows}, and returns whether it has skipped any window. */
   boolean skipWindows(int tableId) {
+    if (!listUnstartedIds().isEmpty()) {
+      return false;
+    }
     boolean hasSkipped = false;
-
     for (PendingInterval interval : streamClosedIntervals().toList()) {
       Damage damage =
           interval.getWindow().tableId() == tableId ? findDamage(interval) : Damage.NONE;
@@ -109,6 +154,7 @@ public record LostInput(SequencerState state) {
         state.getWindows().committer.restartInterval(interval);
       }
     }
+    hasSkipped |= findLostState().map(lost -> lost.skipState(tableId)).orElse(false);
     for (EventSteps steps : state.getWindows().getEventSteps()) {
       if (hasSkipped && steps.getTableId() == tableId) {
         steps.skipLostGroups(this::isUnreadable);

@@ -288,6 +288,7 @@ public final class SequencerState {
     windows.applyLostHistory();
     if (entry.version() > 9) {
       deduplication.recordRestore(catalog.nextId(), endMillis);
+      results.getLostEvents().recordRestore(catalog, resumeMillis, endMillis);
     }
     resumeMillis = 0;
     return endMillis;

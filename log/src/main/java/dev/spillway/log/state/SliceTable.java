@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Assigns committed input to {@link Slice}s, and retains each slice while an interval needs it.
@@ -64,7 +65,7 @@ final class SliceTable {
     Slice slice = table.findOpenSlice();
     if (slice == null) {
       slice = createSlice(tableId, table, catalog, chunk.arrivalMillis(), isVersion3);
-      addSlice(slice);
+      addSlice(slice, _ -> true);
     }
     listener.onInputCommitted(slice, slice.add(chunk), chunk);
   }
@@ -104,8 +105,11 @@ final class SliceTable {
     return windowEnd;
   }
 
-  /** Adds {@code slice} to each unpublished window or incomplete pane that contains it. */
-  private void addSlice(Slice slice) {
+  /**
+   * Adds {@code slice} to each unpublished window or incomplete pane that contains it, in the
+   * selected outputs.
+   */
+  private void addSlice(Slice slice, Predicate<OutputId> isSelected) {
     slices.add(slice);
     openSlices.add(slice);
     TableInput table = outputs.tables.get(slice.tableId());
@@ -114,6 +118,7 @@ final class SliceTable {
     }
     for (OutputProgress output : outputs.listOutputs()) {
       if (output.takesInput(slice.tableId(), slice.startMillis())
+          && isSelected.test(output.getId())
           && output
               .findStateLog()
               .filter(log -> log.containsInput(slice.startMillis()))
@@ -139,7 +144,7 @@ final class SliceTable {
             false,
             featureLevels.getCommittedLevel());
     rows.forEach(slice::add);
-    addSlice(slice);
+    addSlice(slice, _ -> true);
     openSlices.remove(slice);
     slice.closeAt(nowMillis);
     return slice;
@@ -182,7 +187,12 @@ final class SliceTable {
               reader.getVersion() > 8 ? reader.readVarInt() : Release.FIRST_LEVEL);
       slice.withWatermark(reader.getVersion() > 8 ? reader.readVarLong() : 0);
       reader.readList(InputChunk::readFrom).forEach(slice::add);
-      addSlice(slice);
+      // An output that has given up the slice must not take it again.
+      addSlice(
+          slice,
+          reader.getVersion() > 9
+              ? Set.copyOf(reader.readList(input -> OutputId.decode(input.readVarInt())))::contains
+              : _ -> true);
     }
     closeSlices(nowMillis);
   }
@@ -196,6 +206,9 @@ final class SliceTable {
       writer.writeVarLong(slice.endMillis()).writeBoolean(slice.hasJointDeadLetters());
       writer.writeVarInt(slice.getFeatureLevel()).writeVarLong(slice.getWatermarkMillis());
       writer.writeList(slice.listChunks(), InputChunk::writeTo);
+      if (writer.getVersion() > 9) {
+        writer.writeList(slice.listOutputIds(), (id, output) -> output.writeVarInt(id));
+      }
     }
   }
 }

@@ -202,6 +202,23 @@ class LostHistoryTest {
         .containsOnly(3 * fixture.state.getChunks().stream().count() / 5);
   }
 
+  @Test
+  void nothingCanBeSkippedWhileRestoredSeedsHaveNotStarted() {
+    fixture.append(ProducerKey.ANONYMOUS, 7, 0);
+    fixture.state.startRestoredCluster(
+        77, Map.of(0, new Address("localhost", 1)), fixture.timeMillis);
+    fixture.advanceTo(fixture.timeMillis + 5000);
+    LostInput lostInput = new LostInput(fixture.state);
+
+    fixture.applyAsLeader(new Command.SkipWindows(SequencerFixture.TABLE_ID));
+
+    assertThat(fixture.getPublished(VIEW_ID)).isEmpty();
+    assertThat(lostInput.listDamagedWindows()).isEmpty();
+    assertThat(lostInput.findRefusal(SequencerFixture.TABLE).orElseThrow().reason())
+        .contains("nodes [0], which have not started")
+        .doesNotContain("skip");
+  }
+
   private static ViewDefinition createViewWithSameName(int viewId) {
     return createView(viewId, "view" + VIEW_ID, SequencerFixture.TABLE_ID, 1000);
   }

@@ -357,7 +357,7 @@ class RetentionTest {
   }
 
   private ResultIndex restoreIndex() {
-    WireWriter writer = new WireWriter();
+    WireWriter writer = new WireWriter().setVersion(SequencerEntry.VERSION);
     index.writeTo(writer);
     return new WireReader(writer.toBuffer())
         .readWithVersion(

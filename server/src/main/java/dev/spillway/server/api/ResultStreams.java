@@ -53,6 +53,7 @@ public interface ResultStreams {
    *
    * @param startMillis its position among the view's windows, which is the end of the previous one
    * @param windowStartMillis its {@code window_start}, which is earlier if windows overlap
+   * @param isIncomplete whether it can lack events that a restore has lost
    */
   record Window(
       long startMillis,
@@ -61,7 +62,8 @@ public interface ResultStreams {
       long deadLetterCount,
       long skippedCount,
       long rowCount,
-      long windowStartMillis) {}
+      long windowStartMillis,
+      boolean isIncomplete) {}
 
   /** Consecutive windows, empty ones included. */
   record WindowPage(WindowRange range, List<Window> windows) {}

@@ -380,6 +380,7 @@ public final class LogResultStreams implements ResultStreams {
                     entry.deadLetterCount(),
                     entry.skippedCount(),
                     entry.getRowCount(),
-                    entry.getWindowStart(start)));
+                    entry.getWindowStart(start),
+                    entry.isIncomplete(start)));
   }
 }

@@ -25,7 +25,9 @@ final class ReceiptEncoder {
    */
   static void loadClasses() {
     encode(
-        List.of(new PublishedWindows(0, "", 0, 1, 1, 0, 0, List.of(), 0, 0, 0, Optional.empty())),
+        List.of(
+            new PublishedWindows(
+                0, "", 0, 1, 1, 0, 0, List.of(), 0, 0, 0, Optional.empty(), Optional.empty())),
         0,
         0);
   }
@@ -68,6 +70,9 @@ final class ReceiptEncoder {
             .put("row_count", entry.getRowCount());
     if (entry.skippedCount() > 0) {
       row.put("skipped_count", entry.skippedCount());
+    }
+    if (entry.isIncomplete(startMillis)) {
+      row.put("incomplete", true);
     }
     return row.toString().getBytes(StandardCharsets.UTF_8);
   }

@@ -59,7 +59,8 @@ final class FakeResults implements ResultStreams {
 
     windows.put(
         start,
-        new StoredWindow(new Window(start, start + 1000, 7, 1, 0, rows.size(), start), rows));
+        new StoredWindow(
+            new Window(start, start + 1000, 7, 1, 0, rows.size(), start, false), rows));
     range = new WindowRange(range.startMillis(), start + 1000);
     listener.accept(viewId);
   }

@@ -3,7 +3,6 @@ package dev.spillway.log.state.result;
 import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
-import dev.spillway.log.state.command.SequencerEntry;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,8 +18,8 @@ public record ArchiveContent(
     List<PublishedWindows> entries, Map<Long, ByteBuffer> contentByChunkId) {
   public static final ArchiveContent EMPTY = new ArchiveContent(List.of(), Map.of());
 
-  /** The sequencer's entry version whose encoding the entries of format version 1 have. */
-  private static final int FIRST_FORMAT_ENTRY_VERSION = 8;
+  /** The entries of format version 1 have the encoding of sequencer entry version 8, and so on. */
+  private static final int ENTRY_VERSION_OFFSET = 7;
 
   /** The result shares the bytes of {@code chunk}. */
   public static ArchiveContent decode(ByteBuffer chunk) {
@@ -28,8 +27,7 @@ public record ArchiveContent(
     int version = Format.RESULT_ARCHIVE.readVersion(reader);
     List<PublishedWindows> entries =
         reader.readWithVersion(
-            version == 1 ? FIRST_FORMAT_ENTRY_VERSION : SequencerEntry.VERSION,
-            input -> input.readList(PublishedWindows::readFrom));
+            version + ENTRY_VERSION_OFFSET, input -> input.readList(PublishedWindows::readFrom));
     Map<Long, ByteBuffer> contentByChunkId = new HashMap<>();
     for (int count = reader.readCount(); count > 0; count--) {
       contentByChunkId.put(reader.readVarLong(), reader.readBuffer());
@@ -55,8 +53,11 @@ public record ArchiveContent(
   public ByteBuffer encode() {
     int contentBytes = contentByChunkId.values().stream().mapToInt(ByteBuffer::remaining).sum();
     int indexBytes = 64 * (entries.size() + contentByChunkId.size());
-    WireWriter writer =
-        new WireWriter(contentBytes + indexBytes).writeByte(Format.RESULT_ARCHIVE.getVersion());
+    // Only feature level 2 publishes a lost span, and nothing else needs its format.
+    int level = entries.stream().anyMatch(entry -> entry.lostSpan().isPresent()) ? 2 : 1;
+    int version = Format.RESULT_ARCHIVE.getVersion(level);
+    WireWriter writer = new WireWriter(contentBytes + indexBytes).writeByte(version);
+    writer.setVersion(version + ENTRY_VERSION_OFFSET);
     writer.writeList(entries, PublishedWindows::writeTo).writeVarInt(contentByChunkId.size());
     contentByChunkId.forEach(
         (chunkId, content) -> writer.writeVarLong(chunkId).writeBytes(content));

@@ -2,6 +2,7 @@ package dev.spillway.log.state.result;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.window.WindowStarts;
 import java.util.List;
 import java.util.Optional;
@@ -15,6 +16,7 @@ import java.util.Optional;
  * @param skippedCount the acknowledged records of a window that was given up, and otherwise 0
  * @param windowStarts for a view with running state. Its {@code startMillis} and {@code
  *     windowMillis} then describe the steps with which its windows end
+ * @param lostSpan the {@link LostEvents} that one of its windows overlaps
  */
 public record PublishedWindows(
     int outputId,
@@ -28,7 +30,8 @@ public record PublishedWindows(
     long receiptOffset,
     long publishedMillis,
     long skippedCount,
-    Optional<WindowStarts> windowStarts) {
+    Optional<WindowStarts> windowStarts,
+    Optional<LostHistory.Interval> lostSpan) {
 
   /** Consecutive rows of one partition. The offsets that the chunk stores count from 0. */
   public record Chunk(long baseOffset, int rowCount, long chunkId) {
@@ -71,6 +74,15 @@ public record PublishedWindows(
     return windowStarts.map(starts -> starts.getStart(stepMillis)).orElse(stepMillis);
   }
 
+  /** Returns whether the window whose last step begins at {@code stepMillis} can lack events. */
+  public boolean isIncomplete(long stepMillis) {
+    return lostSpan.isPresent()
+        && lostSpan
+            .get()
+            .overlaps(
+                new LostHistory.Interval(getWindowStart(stepMillis), stepMillis + windowMillis));
+  }
+
   /** Returns the end of the last window. */
   public long getEndMillis() {
     return startMillis + windowMillis * windowCount;
@@ -96,7 +108,8 @@ public record PublishedWindows(
         && next.isEmpty()
         && next.startMillis == getEndMillis()
         && next.windowMillis == windowMillis
-        && next.windowStarts.equals(windowStarts);
+        && next.windowStarts.equals(windowStarts)
+        && next.lostSpan.equals(lostSpan);
   }
 
   private boolean isEmpty() {
@@ -117,7 +130,8 @@ public record PublishedWindows(
         receiptOffset,
         next.publishedMillis,
         0,
-        windowStarts);
+        windowStarts,
+        lostSpan);
   }
 
   List<Long> listChunkIds() {
@@ -142,7 +156,10 @@ public record PublishedWindows(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.getVersion() > 8 ? reader.readVarLong() : 0,
-        reader.getVersion() > 8 ? reader.readOptional(WindowStarts::readFrom) : Optional.empty());
+        reader.getVersion() > 8 ? reader.readOptional(WindowStarts::readFrom) : Optional.empty(),
+        reader.getVersion() > 9
+            ? reader.readOptional(LostHistory.Interval::readFrom)
+            : Optional.empty());
   }
 
   void writeTo(WireWriter writer) {
@@ -151,5 +168,8 @@ public record PublishedWindows(
     writer.writeVarLong(deadLetterCount).writeList(parts, Part::writeTo);
     writer.writeVarLong(receiptOffset).writeVarLong(publishedMillis).writeVarLong(skippedCount);
     writer.writeOptional(windowStarts, WindowStarts::writeTo);
+    if (writer.getVersion() > 9) {
+      writer.writeOptional(lostSpan, LostHistory.Interval::writeTo);
+    }
   }
 }

@@ -59,6 +59,7 @@ public final class ResultIndex {
   private final NavigableMap<Integer, ResultStream> streams = new TreeMap<>();
   private final RetentionBudget budget = new RetentionBudget();
   private final Version3Retention version3Retention = new Version3Retention();
+  private final LostEvents lostEvents = new LostEvents();
   private long deadLetterRecordCount;
   private LostHistory lostHistory = LostHistory.NONE;
   private TimeGaps timeGaps = TimeGaps.NONE;
@@ -84,6 +85,10 @@ public final class ResultIndex {
 
   public LostHistory getLostHistory() {
     return lostHistory;
+  }
+
+  public LostEvents getLostEvents() {
+    return lostEvents;
   }
 
   public Collection<ResultStream> getStreams() {
@@ -198,13 +203,23 @@ public final class ResultIndex {
             getStream(WINDOW_RECEIPTS).assignOffsets(0, isView ? windowCount : 0),
             nowMillis,
             summary.skippedCount(),
-            summary.windowStarts());
+            summary.windowStarts(),
+            findLostSpan(output, summary));
     add(entry);
     deadLetterRecordCount += isView ? 0 : summary.deadLetterCount();
     onPublished.accept(streamId, entry);
     if (isView) {
       onPublished.accept(WINDOW_RECEIPTS, entry);
     }
+  }
+
+  private Optional<LostHistory.Interval> findLostSpan(
+      OutputProgress output, WindowSummary summary) {
+    var bounds = new LostHistory.Interval(summary.getWindowStart(), summary.getEndMillis());
+    return output
+        .getVersion(summary.startMillis())
+        .view()
+        .flatMap(view -> lostEvents.findSpan(view, lostHistory, bounds));
   }
 
   /**
@@ -380,6 +395,9 @@ public final class ResultIndex {
         lostHistory = LostHistory.readFrom(reader);
         timeGaps = TimeGaps.readFrom(reader);
       }
+      if (reader.getVersion() > 9) {
+        lostEvents.restore(reader);
+      }
       return;
     }
     deadLetterRecordCount = getStream(DEAD_LETTERS).getEndOffset(0);
@@ -396,5 +414,8 @@ public final class ResultIndex {
     version3Retention.writeTo(writer);
     lostHistory.writeTo(writer.writeVarLong(deadLetterRecordCount));
     timeGaps.writeTo(writer);
+    if (writer.getVersion() > 9) {
+      lostEvents.writeTo(writer);
+    }
   }
 }

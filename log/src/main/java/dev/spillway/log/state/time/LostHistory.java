@@ -40,6 +40,10 @@ public record LostHistory(List<Interval> intervals, long minOffset) {
       return startMillis <= timeMillis && timeMillis < endMillis;
     }
 
+    public boolean overlaps(Interval other) {
+      return startMillis < other.endMillis && other.startMillis < endMillis;
+    }
+
     public static Interval readFrom(WireReader reader) {
       return new Interval(reader.readVarLong(), reader.readVarLong());
     }

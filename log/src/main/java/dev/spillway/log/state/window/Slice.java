@@ -133,6 +133,11 @@ public final class Slice {
         .collect(Collectors.toSet());
   }
 
+  /** Returns the encoded ids of the outputs that retain the slice, in ascending order. */
+  public List<Integer> listOutputIds() {
+    return intervals.stream().map(interval -> interval.outputId().encode()).sorted().toList();
+  }
+
   /** Returns whether a view can still add to the dead letters of the slice's table. */
   public boolean awaitsViewDeadLetters() {
     return !hasJointDeadLetters && !intervals.stream().allMatch(DeadLetterWindow.class::isInstance);

@@ -82,12 +82,12 @@ public record WindowSummary(
         startMillis, stepMillis, windowCount, count, 0, true, count, windowStarts);
   }
 
-  long getEndMillis() {
+  public long getEndMillis() {
     return startMillis + stepMillis * windowCount;
   }
 
   /** Returns the {@code window_start} of its first window. */
-  long getWindowStart() {
+  public long getWindowStart() {
     return windowStarts.map(starts -> starts.getStart(startMillis)).orElse(startMillis);
   }
 

@@ -367,6 +367,8 @@ class CatalogSwitchTest {
 
   @Test
   void leaderRepairsAWindowThatEntryVersion4SwitchedAfterItsInput() {
+    SequencerFixture sequencer = new SequencerFixture(SequencerFixture.LEVEL_1_RELEASE);
+    WindowTable windows = sequencer.state.getWindows();
     ViewDefinition original = createView(VIEW_ID, 20_000);
     sequencer.setViews(original);
     sequencer.append(ANONYMOUS, 10, 0);

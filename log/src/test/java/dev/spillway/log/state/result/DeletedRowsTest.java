@@ -23,7 +23,7 @@ class DeletedRowsTest {
     publishRows(-1, "orders", 1_000);
     publishRows(-2, "logs", 2_000);
     stream.expireWhile(50_000, history -> history.getName().equals("logs"));
-    WireWriter writer = new WireWriter();
+    WireWriter writer = new WireWriter().setVersion(SequencerEntry.VERSION);
     stream.writeTo(writer);
     WireReader reader = new WireReader(writer.toBuffer());
     DeletedRows restored =
@@ -79,6 +79,7 @@ class DeletedRowsTest {
             0,
             startMillis + 1_100,
             0,
+            Optional.empty(),
             Optional.empty()));
   }
 }

@@ -13,6 +13,7 @@ import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.plan.Window.Kind;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.SequencerFixture;
+import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.ProducerKey;
@@ -161,6 +162,7 @@ class StateLogTest {
             List.of(2500L, 4000L),
             List.of(2500L, 5000L),
             List.of(3000L, 6000L));
+    assertThat(listIncompleteFlags()).containsExactly(false, true, false, false, false, false);
   }
 
   @Test
@@ -182,6 +184,7 @@ class StateLogTest {
             List.of(-START, 4000L));
     assertThat(getLog().getSegmentsAfter(0).stream().mapToLong(StateSegment::recordCount).sum())
         .isEqualTo(2);
+    assertThat(listIncompleteFlags()).containsExactly(false, true, true, true);
   }
 
   @Test
@@ -220,6 +223,47 @@ class StateLogTest {
     assertThat(lostInput.findRefusal(SequencerFixture.TABLE)).isEmpty();
     assertThat(listBounds()).contains(List.of(1000L, 3000L)).endsWith(List.of(1000L, 6000L));
     assertThat(sequencer.state.getChunks().contains(lostChunkId)).isFalse();
+  }
+
+  @Test
+  void lostSegmentOfAnOpenStepCanBeSkippedAtOnce() {
+    deploy(new Window(Kind.TUMBLE, 100_000, 100_000, 0));
+    runSecond();
+    long lostChunkId = getLog().streamChunkIds().findFirst().orElseThrow();
+    runSecond();
+    sequencer.applyAsLeader(new Command.MarkUnavailable(List.of(lostChunkId)));
+    LostInput lostInput = new LostInput(sequencer.state);
+    assertThat(lostInput.findRefusal(SequencerFixture.TABLE)).isEmpty();
+    assertThat(lostInput.listDamagedWindows())
+        .containsExactly(new LostInput.DamagedWindow(TABLE_ID, "long", START, START + 1000, 1));
+
+    skip(lostChunkId);
+
+    assertThat(sequencer.state.getChunks().contains(lostChunkId)).isFalse();
+    assertThat(lostInput.listDamagedWindows()).isEmpty();
+    sequencer.runFor(Duration.ofSeconds(100));
+    completeIntervals();
+    assertThat(listBounds()).containsExactly(List.of(1000L, 100_000L));
+  }
+
+  /** The dead letters of that second still retain the slice, as a view that waits would. */
+  @Test
+  void snapshotDoesNotGiveASkippedPaneItsSliceAgain() {
+    deploy(new Window(Kind.TUMBLE, 100_000, 100_000, 0));
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    sequencer.advanceTo(START + 1000);
+    complete(getLog().findLatestWindow().orElseThrow().getPanes().getFirst());
+
+    skip(getLog().streamChunkIds().findFirst().orElseThrow());
+
+    assertThat(sequencer.state.getWindows().getSlices()).hasSize(1);
+    SequencerState restored = SequencerState.decodeSnapshot(sequencer.state.encodeSnapshot());
+    assertThat(restored.getWindows().listIncompleteIntervals())
+        .map(PendingInterval::getId)
+        .containsExactlyElementsOf(
+            sequencer.state.getWindows().listIncompleteIntervals().stream()
+                .map(PendingInterval::getId)
+                .toList());
   }
 
   @Test
@@ -281,6 +325,16 @@ class StateLogTest {
         having,
         Optional.empty(),
         List.of());
+  }
+
+  private List<Boolean> listIncompleteFlags() {
+    return sequencer.getPublished(VIEW_ID).stream()
+        .flatMap(
+            run ->
+                LongStream.range(0, run.windowCount())
+                    .mapToObj(
+                        index -> run.isIncomplete(run.startMillis() + index * run.windowMillis())))
+        .toList();
   }
 
   private StateLog getLog() {

@@ -183,7 +183,7 @@ public final class ResultsApi {
     WindowRange range = state.range();
     StreamGaps gaps = state.gaps();
     // Its windows continue through the time that a restore has lost.
-    boolean isByEventTime = view.window().isByEventTime();
+    boolean isByEventTime = view.isByEventTime();
     Optional<EventId> lastId = EventId.findResumePosition(request, view.id());
     lastId.ifPresent(id -> gaps.checkWindowPosition(id.position(), id.sinceMillis()));
     Optional<Long> position = lastId.map(EventId::position);

@@ -73,6 +73,9 @@ final class WindowWriter {
     if (window.skippedCount() > 0) {
       header.put("skipped", true);
     }
+    if (window.isIncomplete()) {
+      header.put("incomplete", true);
+    }
     return Json.encodeWithOpenArray(header, "rows");
   }
 
