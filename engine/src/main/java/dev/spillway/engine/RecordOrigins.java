@@ -50,6 +50,9 @@ final class RecordOrigins {
       return rowKeys;
     } else if (reference == Expression.Variable.ROW_TEXT) {
       return rowTexts;
+    } else if (reference == Expression.Variable.STATE_START) {
+      // Only a warm-up runs a plan that belongs to no slice. Its state starts at the epoch.
+      return new ValueVector(DataType.TIMESTAMP, arrivalTimes.arena, getCapacity());
     }
     throw new IllegalArgumentException(reference + " is not valid in a record expression");
   }

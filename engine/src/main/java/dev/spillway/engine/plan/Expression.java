@@ -106,7 +106,12 @@ public sealed interface Expression {
     /** In a {@link RowView}, the text of the key that the record changes. */
     ROW_KEY,
     /** In a {@link RowView}, the key's new row as a JSON object, or no text if it is deleted. */
-    ROW_TEXT;
+    ROW_TEXT,
+    /**
+     * In a record expression, the time before which the view's state lacks input. No window starts
+     * earlier. The plan of a slice has its value instead. From feature level 2.
+     */
+    STATE_START;
 
     @Override
     public DataType type() {

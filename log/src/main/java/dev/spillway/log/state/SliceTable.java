@@ -16,6 +16,7 @@ import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.window.OutputProgress;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.StateStartBinder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -84,6 +85,8 @@ final class SliceTable {
         output.getVersion(nowMillis).view().ifPresent(activeViews::add);
       }
     }
+    StateStartBinder binder = new StateStartBinder(outputs.views);
+    activeViews.replaceAll(view -> binder.bindView(view, nowMillis));
     TableDefinition table =
         input.findReplacedDefinition(nowMillis).or(() -> catalog.findTable(tableId)).orElseThrow();
     TablePlan plan = input.getViewColumns().createPlan(table, activeViews, nowMillis);
@@ -138,7 +141,7 @@ final class SliceTable {
   Slice addInnerRows(ViewDefinition view, long endMillis, List<InputChunk> rows, long nowMillis) {
     Slice slice =
         new Slice(
-            view.createInputPlan(),
+            new StateStartBinder(outputs.views).bindView(view, endMillis - 1).createInputPlan(),
             endMillis - 1,
             endMillis,
             false,

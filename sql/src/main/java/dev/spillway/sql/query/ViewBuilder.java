@@ -353,9 +353,15 @@ final class ViewBuilder {
     if (inputs != null && getWindow().isInherited()) {
       return inputs.inlineBounds(expression);
     }
-    return window == null
-        ? expression
-        : WindowBinder.inlineBounds(Objects.requireNonNull(windowSource), getWindow(), expression);
+    if (window == null) {
+      return expression;
+    }
+    boolean canStartLate =
+        !rules.isFirstLevel()
+            && aggregation != null
+            && (window.isLong() || window.hasRunningState());
+    return WindowBinder.inlineBounds(
+        Objects.requireNonNull(windowSource), window, canStartLate, expression);
   }
 
   Window getWindow() {

@@ -2,6 +2,7 @@ package dev.spillway.sql.query;
 
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.Expression.Variable;
+import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.plan.Window;
@@ -183,8 +184,13 @@ public final class WindowBinder {
     }
   }
 
-  /** Replaces the window bounds in a record expression with functions of the window's time. */
-  static Expression inlineBounds(SqlNode source, Window window, Expression expression) {
+  /**
+   * Replaces the window bounds in a record expression with functions of the window's time.
+   *
+   * @param canStartLate whether a window starts no earlier than the state of its view
+   */
+  static Expression inlineBounds(
+      SqlNode source, Window window, boolean canStartLate, Expression expression) {
     return Expressions.replaceLeaves(
         expression,
         leaf -> {
@@ -203,7 +209,12 @@ public final class WindowBinder {
                   TimeFunctions.floor(
                       shiftTime(getTime(window), -window.offsetMillis()), window.sizeMillis()),
                   window.offsetMillis());
-          return leaf == Variable.WINDOW_START ? start : shiftTime(start, window.sizeMillis());
+          if (leaf == Variable.WINDOW_END) {
+            return shiftTime(start, window.sizeMillis());
+          }
+          return canStartLate
+              ? Expressions.call(start.type(), ScalarFunction.GREATEST, start, Variable.STATE_START)
+              : start;
         });
   }
 
