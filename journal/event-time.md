@@ -11,7 +11,7 @@
 | Lateness must not depend on the executor | The sequencer fixes the watermark in each new slice | `EventSteps` |
 | A step needs the input of many collector windows | They are stored by step, merged by size from 64 segments on, and read while the step is still open | `CollectedLog`, `CollectedInput` |
 | `HOP`, `CUMULATE`, top-k, spilling and backups | The view's own output counts in event time. Each step is one pane of the existing [running state](running-state.md) | `EventSteps` |
-| A backlog after an outage | Rounds over the producers and partitions that were writing. The watermark follows the oldest batch | `ProducerBacklog` |
+| A backlog after an outage | [Holds](watermark-holds.md) that expire once the writers are back | `ProducerBacklog` |
 | A Connect task that lags | It reports when each partition last had nothing to copy. The report is a log entry | `CopyProgress`, `SourceBacklog` |
 | A new view must not lack earlier events | It starts provisionally after the greatest event time, and is moved if an earlier slice proves to hold a later one | `CollectorStart`, `EventTimeBound` |
 

@@ -837,7 +837,7 @@ components:
           type: array
           items:
             type: object
-            required: [name, delay_ms, stored_bytes, skipped_change_count, watermark, watermark_mode, refusal_cause, refusal_reason]
+            required: [name, delay_ms, stored_bytes, skipped_change_count, watermark, watermark_mode, watermark_reason, watermark_writer, watermark_forced_time, refusal_cause, refusal_reason]
             properties:
               name: {type: string}
               delay_ms: {$ref: "#/components/schemas/Count"}
@@ -845,7 +845,10 @@ components:
               skipped_change_count: {type: [integer, "null"], description: The lost changes of a keyed table that were skipped.}
               watermark: {type: [string, "null"], format: date-time, description: Present if the table has had input and has a view by event time.}
               watermark_mode: {enum: [no_input, event_time, idle, backlog, source, null], description: What the watermark follows or waits for.}
-              refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, null]}
+              watermark_reason: {type: [string, 'null'], description: Why the watermark waits.}
+              watermark_writer: {type: [string, 'null'], description: 'The writer that it waits for, if that is known.'}
+              watermark_forced_time: {type: [string, 'null'], format: date-time, description: When open steps were last closed to end a refusal that they caused.}
+              refusal_cause: {enum: [delay, backlog, memory, keys, disk, replication, producers, lost_data, open_steps, null]}
               refusal_reason: {type: [string, "null"], description: "Of any node, now or in the last 2 s."}
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         views:

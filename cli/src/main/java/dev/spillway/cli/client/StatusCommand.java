@@ -109,6 +109,21 @@ public final class StatusCommand extends ClientCommand {
                 table.path("watermark").asText("none"),
                 table.path("watermark_mode").asText());
       }
+      if (table.hasNonNull("watermark_reason")) {
+        getOutput()
+            .printf(
+                "  held: %s%s%n",
+                table.path("watermark_reason").asText(),
+                table.hasNonNull("watermark_writer")
+                    ? "; it waits for " + table.path("watermark_writer").asText()
+                    : "");
+      }
+      if (table.hasNonNull("watermark_forced_time")) {
+        getOutput()
+            .printf(
+                "  forced: at %s open steps were closed to end a refusal, so refused events can be late%n",
+                table.path("watermark_forced_time").asText());
+      }
       if (table.hasNonNull("refusal_reason")) {
         getOutput().println("refused: " + table.path("refusal_reason").asText());
       }

@@ -1,8 +1,10 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.state.input.InputBatch;
 import dev.spillway.log.state.input.InputChunk;
@@ -111,11 +113,14 @@ final class InputSequencer {
     if (outcome.status() == Status.COMMITTED) {
       table.advance(batch.partition(), batch.recordCount());
     }
-    if ((outcome.status() == Status.COMMITTED || outcome.status() == Status.REFUSED)
-        && state.getCatalog().findTable(batch.tableId()).orElseThrow().watermark().isPresent()) {
-      table
-          .getWatermark()
-          .addBatch(batch, outcome.status() == Status.COMMITTED, state.getTimeMillis());
+    if (state
+        .getCatalog()
+        .findTable(batch.tableId())
+        .flatMap(TableDefinition::watermark)
+        .isPresent()) {
+      int nodeId =
+          state.getMembership().findByIncarnation(incarnation).map(Member::nodeId).orElse(0);
+      table.getWatermark().addBatch(batch, outcome.status(), nodeId, state.getTimeMillis());
     }
     return outcome;
   }

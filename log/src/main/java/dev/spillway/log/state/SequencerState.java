@@ -8,7 +8,6 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.log.state.catalog.CatalogSwitch;
@@ -306,8 +305,7 @@ public final class SequencerState {
       upgradeState(entry.version(), Math.max(timeMillis, entryMillis));
     }
     entryVersion = entry.version();
-    long previousMillis = timeMillis;
-    Membership previousMembership = getMembership();
+    WatermarkUpdater watermarks = new WatermarkUpdater(this);
     advanceTime(entryMillis);
     windows.slices.closeSlices(timeMillis);
 
@@ -336,7 +334,7 @@ public final class SequencerState {
     } else {
       windows.committer.discardLostDeadLetters(this::isChunkLost);
     }
-    updateWatermarks(previousMillis, previousMembership);
+    watermarks.updateWatermarks();
     windows.publisher.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
@@ -365,25 +363,6 @@ public final class SequencerState {
         slices.hasNext() ? slices.next().startMillis() - 1_000 : Long.MAX_VALUE;
     poisonedRecords.removeBefore(oldestInputMillis);
     importedDeadLetters.removeBefore(oldestInputMillis);
-  }
-
-  private void updateWatermarks(long previousMillis, Membership previous) {
-    windows.startJoinedWatermarks(timeMillis);
-    for (TableDefinition table : catalog.tables()) {
-      table
-          .watermark()
-          .ifPresent(
-              definition ->
-                  windows
-                      .findWatermark(table.id())
-                      .orElseThrow()
-                      .update(
-                          definition,
-                          previousMillis,
-                          timeMillis,
-                          Disruptions.hasOccurred(this, table.id(), previousMillis, previous),
-                          windows.getMaxWatermark(table.id())));
-    }
   }
 
   /**

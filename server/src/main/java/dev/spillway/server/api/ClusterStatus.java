@@ -64,8 +64,10 @@ public record ClusterStatus(
    * The watermark of a table with a view by event time.
    *
    * @param timeMillis 0 until it has one
+   * @param forcedMillis when steps were last closed to end a refusal, or 0
    */
-  public record WatermarkStatus(long timeMillis, Watermark.Mode mode) {}
+  public record WatermarkStatus(
+      long timeMillis, Watermark.Mode mode, Optional<Watermark.Wait> hold, long forcedMillis) {}
 
   /**
    * The rows of a keyed table.

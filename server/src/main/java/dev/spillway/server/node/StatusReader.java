@@ -14,6 +14,7 @@ import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.command.Stall;
+import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.membership.Incarnation;
 import dev.spillway.log.state.result.PublishedWindows;
 import dev.spillway.log.state.window.EventSteps;
@@ -108,7 +109,11 @@ final class StatusReader {
                         .anyMatch(steps -> steps.getTableId() == table.id()))
             .map(
                 watermark ->
-                    new ClusterStatus.WatermarkStatus(watermark.getMillis(), watermark.getMode())));
+                    new ClusterStatus.WatermarkStatus(
+                        watermark.getMillis(),
+                        watermark.getMode(),
+                        watermark.findWait(),
+                        watermark.getForcedMillis())));
   }
 
   private static ViewStatus readView(SequencerState state, ViewDefinition view, long nowMillis) {
@@ -181,10 +186,22 @@ final class StatusReader {
         live.map(Incarnation::getEventCount).orElse(0L));
   }
 
+  /** Returns how long the watermark has held the open steps back. */
+  private static long getWaitMillis(SequencerState state, EventSteps steps, long nowMillis) {
+    return state
+        .getWindows()
+        .findWatermark(steps.getTableId())
+        .flatMap(Watermark::findWait)
+        .map(wait -> nowMillis - wait.startMillis())
+        .orElse(0L);
+  }
+
   private static long getDelayMillis(SequencerState state, ViewDefinition view, long nowMillis) {
     if (view.isByEventTime()) {
       return listEventSteps(state, view).stream()
-          .mapToLong(steps -> steps.getDelayMillis(nowMillis))
+          .mapToLong(
+              steps ->
+                  Math.max(steps.getDelayMillis(nowMillis), getWaitMillis(state, steps, nowMillis)))
           .max()
           .orElse(0);
     }

@@ -165,7 +165,9 @@ final class FakeNode implements NodeService {
                     List.of(
                         Refusal.forOneNode(1, Refusal.Cause.BACKLOG, "table events: a backlog")),
                     Optional.empty(),
-                    Optional.of(new ClusterStatus.WatermarkStatus(1000, Watermark.Mode.IDLE)))),
+                    Optional.of(
+                        new ClusterStatus.WatermarkStatus(
+                            1000, Watermark.Mode.IDLE, Optional.empty(), 0)))),
             List.of(
                 new ClusterStatus.ViewStatus(
                     "totals", List.of("pane", "aggregate"), 150, 7, 4096, false, Optional.of(3L))),

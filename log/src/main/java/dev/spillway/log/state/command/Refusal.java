@@ -19,7 +19,9 @@ public record Refusal(int tableId, Cause cause, String reason, boolean isCluster
     DISK,
     REPLICATION,
     PRODUCERS,
-    LOST_DATA
+    LOST_DATA,
+    /** Steps of event time that the watermark keeps open. It needs feature level 2. */
+    OPEN_STEPS
   }
 
   public static Refusal forOneNode(int tableId, Cause cause, String reason) {

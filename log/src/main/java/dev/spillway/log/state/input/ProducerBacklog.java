@@ -3,193 +3,151 @@ package dev.spillway.log.state.input;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.command.BatchDescriptor;
-import dev.spillway.log.state.command.ProducerKey;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.time.Duration;
+import java.util.Optional;
 
 /**
- * Holds a table's {@link Watermark} back from a disruption until the producers' backlog has
- * arrived. A <em>disruption</em> is an outage, a refusal, or a node that stops responding.
+ * Keeps a table's {@link Watermark} behind the events that writers could not send. See
+ * journal/watermark-holds.md.
  *
- * <p>The time after it is divided into <em>rounds</em>. A round ends when each active producer has
- * committed a batch to each of its active partitions, or has been silent for the timeout. Each of
- * them sends in order, so none has a backlog before the oldest batch of the round, and the
- * watermark may follow that batch. The backlog has arrived when a round without a disruption is as
- * recent as the input was before, or when the rounds have not gained on it for the timeout.
+ * <ol>
+ *   <li>A disruption creates a hold at the event time that the table had reached.
+ *   <li>While holds exist, each batch that is older than the watermark's delay creates a hold at
+ *       its own time. Its writer sends in order, so nothing before that is missing.
+ *   <li>A hold expires after {@link WriterTimeouts#unknownMillis}, once each of the {@link
+ *       ActiveWriters} has committed a later batch. No later hold prolongs it.
+ *   <li>A backlog must shrink by a tenth of the time that passes. The holds of slower writers are
+ *       raised to that floor.
+ * </ol>
  *
- * <p>For example, after an outage from 12:00:00 to 12:00:20 one producer sends its 20 s at once,
- * and another returns 2 s later and needs 5 s. The watermark stays for 2 s, then follows the second
- * producer, and is released at 12:00:27.
+ * <p>For example, an outage lasts from 12:00:00 to 12:00:20. One producer sends its 20 s at once,
+ * and another returns 15 s later and needs 5 s. The watermark stands until 12:00:37, then follows
+ * the batches of 10 s before, and is released at 12:00:50.
  */
 final class ProducerBacklog {
-  /** A little over Kafka's default request timeout. It replaces a longer idle timeout. */
-  private static final long MAX_SILENCE_MILLIS = 35_000;
+  /** The floor waits this long in all for the writers of further disruptions. */
+  private static final long MAX_FLOOR_WAIT_MILLIS = Duration.ofMinutes(5).toMillis();
 
-  /** The same for a wait that nothing can end earlier. */
-  private static final long MAX_FIXED_WAIT_MILLIS = 10_000;
+  private final ServiceClock clock;
+  private final ActiveWriters writers = new ActiveWriters();
+  private final HoldQueue disruptions = new HoldQueue();
+  private final HoldQueue backlogs = new HoldQueue();
+  private final CatchUpFloor floor = new CatchUpFloor();
+  private long floorWaitMillis;
 
-  /** A smaller difference between two lags can come from the producers' batching. */
-  private static final long LAG_TOLERANCE_MILLIS = 500;
-
-  private record Writer(long producerId, int partition) {}
-
-  /** The time of each active writer's last commit or first refusal, oldest first. */
-  private final SequencedMap<Writer, Long> commitMillisByWriter = new LinkedHashMap<>();
-
-  /** The last batch without a producer id. Nothing shows whether all such producers are back. */
-  private long unidentifiedMillis;
-
-  private long disruptionMillis;
-
-  /** The time before which a collector has processed all input. */
+  /** The arrival time before which a collector has processed all input. */
   private long processedMillis;
 
-  private boolean isPending;
-  private boolean awaitsUnidentified;
-  private long limitMillis;
-  private long usualLagMillis;
-  private long minLagMillis;
-  private long minLagTimeMillis;
-  private long roundStartMillis;
-
-  /** It is the highest long while writers are missing. */
-  private long roundEndMillis;
-
-  private long oldestBatchMillis;
-
-  boolean isPending() {
-    return isPending;
+  ProducerBacklog(ServiceClock clock) {
+    this.clock = clock;
   }
 
-  /** Returns the end of the last disruption, or 0. */
-  long getDisruptionMillis() {
-    return disruptionMillis;
+  boolean isPending() {
+    return !(disruptions.isEmpty() && backlogs.isEmpty());
   }
 
   /** Returns the event time up to which the backlog has arrived, or the highest long. */
   long getLimitMillis() {
-    return isPending ? limitMillis : Long.MAX_VALUE;
+    return Math.min(
+        disruptions.getLimitMillis(), Math.max(floor.getMillis(), backlogs.getLimitMillis()));
   }
 
-  void addBatch(BatchDescriptor batch, boolean isCommitted, long nowMillis) {
-    ProducerKey key = batch.key();
-    if (key.kind() == ProducerKey.Kind.ANONYMOUS || key.kind() == ProducerKey.Kind.KEYED) {
-      unidentifiedMillis = nowMillis;
-      return;
-    }
-    Writer writer =
-        new Writer(key.producerId(), key.kind() == ProducerKey.Kind.KAFKA ? batch.partition() : 0);
-    if (isCommitted) {
-      commitMillisByWriter.putLast(writer, nowMillis);
-    } else if (!commitMillisByWriter.containsKey(writer)) {
-      commitMillisByWriter.putFirst(writer, 0L);
-    }
+  /** Returns what decides {@link #getLimitMillis}. */
+  Optional<Watermark.Wait> findWait() {
+    boolean isDisruption = disruptions.getLimitMillis() <= getLimitMillis();
+    String cause =
+        isDisruption
+            ? "an outage, a refusal or a lost node has delayed the input"
+            : "a producer is sending its backlog";
+    return (isDisruption ? disruptions : backlogs)
+        .findLowest()
+        .map(
+            hold ->
+                new Watermark.Wait(
+                    cause,
+                    writers.describeOldest().filter(_ -> isWaitingForWriter(hold)),
+                    hold.startMillis()));
   }
 
-  void addInput(long endMillis, long oldestMillis) {
-    if (endMillis > roundStartMillis && endMillis > processedMillis) {
-      oldestBatchMillis = Math.min(oldestBatchMillis, oldestMillis);
+  private boolean isWaitingForWriter(HoldQueue.Hold hold) {
+    return writers.getOldestCommitMillis() <= hold.endMillis();
+  }
+
+  void addBatch(BatchDescriptor batch, boolean isCommitted, int nodeId, long nowMillis) {
+    writers.addBatch(batch, isCommitted, nodeId, nowMillis, clock.getMillis());
+  }
+
+  void addDisruption(long positionMillis, long nowMillis) {
+    disruptions.add(positionMillis, nowMillis, clock.getMillis());
+  }
+
+  /** Takes the oldest batch of the input up to the arrival time {@code endMillis}. */
+  void addInput(long endMillis, long oldestMillis, long delayMillis) {
+    if (endMillis > processedMillis && oldestMillis < endMillis - delayMillis && isPending()) {
+      backlogs.add(oldestMillis, endMillis, clock.getMillis());
     }
     processedMillis = Math.max(processedMillis, endMillis);
   }
 
-  /** {@code lagMillis} is how far the watermark's event time was behind the previous entry. */
-  void update(long idleTimeoutMillis, long lagMillis, long nowMillis, boolean isDisrupted) {
-    long timeoutMillis = Math.min(idleTimeoutMillis, MAX_SILENCE_MILLIS);
-    if (isDisrupted) {
-      if (!isPending) {
-        isPending = true;
-        limitMillis = 0;
-        usualLagMillis = lagMillis;
-        startRound(nowMillis);
-      }
-      awaitsUnidentified |= unidentifiedMillis != 0;
-      disruptionMillis = nowMillis;
-      minLagMillis = Long.MAX_VALUE;
+  /**
+   * @param positionMillis the event time that the table has reached, without holds
+   * @param hasCollector whether {@link #addInput} will report the present input
+   */
+  void update(
+      WriterTimeouts timeouts,
+      Availability availability,
+      long positionMillis,
+      boolean hasCollector,
+      long nowMillis) {
+    if (!hasCollector) {
+      processedMillis = nowMillis;
     }
-    if (nowMillis - disruptionMillis >= timeoutMillis) {
-      removeSilentWriters(nowMillis - timeoutMillis);
+    writers.removeTimedOut(timeouts, availability.isResponsive(), clock.getMillis());
+    long maxEndMillis = writers.getOldestCommitMillis() - timeouts.getInFlightMillis();
+    long maxServiceMillis =
+        clock.getMillis()
+            - (writers.hasOverflowed() ? timeouts.getSilenceMillis() : timeouts.unknownMillis());
+    disruptions.expire(maxEndMillis, maxServiceMillis, nowMillis);
+    backlogs.expire(maxEndMillis, maxServiceMillis, nowMillis);
+    backlogs.removeExpired(processedMillis);
+    advanceFloor();
+    if (disruptions.isEmpty() && !backlogs.isEmpty()) {
+      // A writer that has gained keeps only the margin for one timeout.
+      floor.raiseTo(
+          backlogs.getLimitMillis() - timeouts.getSilenceMillis() - timeouts.unknownMillis());
     }
-    long fixedWaitMillis = Math.min(idleTimeoutMillis, MAX_FIXED_WAIT_MILLIS);
-    awaitsUnidentified &= nowMillis - disruptionMillis < fixedWaitMillis;
-    if (isPending && roundEndMillis == Long.MAX_VALUE && haveAllWritten()) {
-      roundEndMillis = nowMillis;
+    floor.lowerTo(disruptions.removeExpired(processedMillis) - timeouts.unknownMillis());
+    if (disruptions.isEmpty() && floor.getMillis() >= positionMillis) {
+      backlogs.clear();
     }
-    if (isPending && processedMillis > roundEndMillis) {
-      endRound(fixedWaitMillis, nowMillis);
+    if (backlogs.isEmpty()) {
+      floor.clear();
+      floorWaitMillis = 0;
     }
   }
 
-  private void removeSilentWriters(long minMillis) {
-    while (!commitMillisByWriter.isEmpty()
-        && commitMillisByWriter.firstEntry().getValue() <= minMillis) {
-      commitMillisByWriter.pollFirstEntry();
+  private void advanceFloor() {
+    if (disruptions.isEmpty() || floorWaitMillis >= MAX_FLOOR_WAIT_MILLIS) {
+      floor.advance(clock);
+    } else if (!clock.hasRefusals()) {
+      floorWaitMillis += clock.getElapsedMillis();
     }
-
-    unidentifiedMillis = unidentifiedMillis <= minMillis ? 0 : unidentifiedMillis;
-  }
-
-  private boolean haveAllWritten() {
-    return !awaitsUnidentified
-        && (commitMillisByWriter.isEmpty()
-            || commitMillisByWriter.firstEntry().getValue() > roundStartMillis);
-  }
-
-  private void startRound(long nowMillis) {
-    roundStartMillis = nowMillis;
-    roundEndMillis = Long.MAX_VALUE;
-    oldestBatchMillis = Long.MAX_VALUE;
-  }
-
-  private void endRound(long timeoutMillis, long nowMillis) {
-    boolean hasInput = oldestBatchMillis != Long.MAX_VALUE;
-    long lagMillis = hasInput ? roundStartMillis - oldestBatchMillis : 0;
-    limitMillis = hasInput ? oldestBatchMillis : limitMillis;
-    if (roundStartMillis >= disruptionMillis) {
-      if (lagMillis < minLagMillis - LAG_TOLERANCE_MILLIS) {
-        minLagMillis = lagMillis;
-        minLagTimeMillis = nowMillis;
-      }
-      boolean isCaughtUp =
-          hasInput
-              ? lagMillis <= usualLagMillis + LAG_TOLERANCE_MILLIS
-              : nowMillis - disruptionMillis >= timeoutMillis;
-      isPending = !isCaughtUp && nowMillis - minLagTimeMillis < timeoutMillis;
-    }
-    startRound(nowMillis);
   }
 
   void restore(WireReader reader) {
-    for (int count = reader.readCount(); count > 0; count--) {
-      commitMillisByWriter.put(
-          new Writer(reader.readVarLong(), reader.readVarInt()), reader.readVarLong());
-    }
-    unidentifiedMillis = reader.readVarLong();
-    disruptionMillis = reader.readVarLong();
+    writers.restore(reader);
+    disruptions.restore(reader);
+    backlogs.restore(reader);
+    floor.restore(reader);
+    floorWaitMillis = reader.readVarLong();
     processedMillis = reader.readVarLong();
-    isPending = reader.readBoolean();
-    awaitsUnidentified = reader.readBoolean();
-    limitMillis = reader.readVarLong();
-    usualLagMillis = reader.readSignedVarLong();
-    minLagMillis = reader.readSignedVarLong();
-    minLagTimeMillis = reader.readVarLong();
-    roundStartMillis = reader.readVarLong();
-    roundEndMillis = reader.readVarLong();
-    oldestBatchMillis = reader.readVarLong();
   }
 
   void writeTo(WireWriter writer) {
-    writer.writeVarInt(commitMillisByWriter.size());
-    commitMillisByWriter.forEach(
-        (key, millis) ->
-            writer.writeVarLong(key.producerId).writeVarInt(key.partition).writeVarLong(millis));
-    writer
-        .writeVarLong(unidentifiedMillis)
-        .writeVarLong(disruptionMillis)
-        .writeVarLong(processedMillis);
-    writer.writeBoolean(isPending).writeBoolean(awaitsUnidentified).writeVarLong(limitMillis);
-    writer.writeSignedVarLong(usualLagMillis).writeSignedVarLong(minLagMillis);
-    writer.writeVarLong(minLagTimeMillis).writeVarLong(roundStartMillis);
-    writer.writeVarLong(roundEndMillis).writeVarLong(oldestBatchMillis);
+    writers.writeTo(writer);
+    disruptions.writeTo(writer);
+    backlogs.writeTo(writer);
+    floor.writeTo(writer);
+    writer.writeVarLong(floorWaitMillis).writeVarLong(processedMillis);
   }
 }

@@ -3,7 +3,9 @@ package dev.spillway.log.state.input;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>For example, a task that is a minute behind reports 11:59:00 at 12:00:00, and the watermark
  * follows those reports. If it stops then, the watermark stands until 12:04:00, moves five minutes
- * behind the clock, and is released at 12:05:00.
+ * behind the clock, and is released at 12:05:00. Outages and refusals postpone both times by their
+ * duration.
  */
 final class SourceBacklog {
   /** A task that has caught up reports more often than this. */
@@ -23,80 +26,119 @@ final class SourceBacklog {
   private static final long MAX_WAIT_MILLIS = Duration.ofMinutes(5).toMillis();
   private static final int MAX_SOURCE_COUNT = 100_000;
 
+  private final ServiceClock clock;
   private final Map<Long, Source> sourcesById = new TreeMap<>();
+  private final CatchUpFloor floor = new CatchUpFloor();
 
-  /** Their least times, or null after a change. */
-  private @Nullable Source slowest;
+  /** The source with the least copied time, or null after a change. */
+  private Map.@Nullable Entry<Long, Source> slowest;
+
+  /** The first service time at which a source can time out or end its first copy. */
+  private long nextTimeoutMillis;
 
   /**
-   * @param copiedMillis 0 until the task has caught up once
-   * @param waitStartMillis the later of that and its first report
+   * @param copiedMillis 0 during its first copy, until it has caught up once
+   * @param startMillis the arrival time of its first report
    */
-  private record Source(long copiedMillis, long waitStartMillis, long reportMillis) {
-    Source getMinimum(Source other) {
-      return new Source(
-          Math.min(copiedMillis, other.copiedMillis),
-          Math.min(waitStartMillis, other.waitStartMillis),
-          Math.min(reportMillis, other.reportMillis));
+  private record Source(
+      long copiedMillis, long startMillis, long startServiceMillis, long reportServiceMillis) {
+    long getTimeoutMillis() {
+      return (copiedMillis == 0 ? startServiceMillis : reportServiceMillis) + MAX_WAIT_MILLIS;
     }
   }
 
+  SourceBacklog(ServiceClock clock) {
+    this.clock = clock;
+  }
+
   void addReport(Map<Long, Long> copiedMillisById, long nowMillis) {
+    long serviceMillis = clock.getMillis();
     copiedMillisById.forEach(
         (id, reportedMillis) -> {
-          Source known = sourcesById.getOrDefault(id, new Source(0, nowMillis, nowMillis));
+          Source known = sourcesById.getOrDefault(id, new Source(0, nowMillis, serviceMillis, 0));
           long copiedMillis = Math.clamp(reportedMillis, known.copiedMillis, nowMillis);
           if (sourcesById.size() < MAX_SOURCE_COUNT || sourcesById.containsKey(id)) {
             sourcesById.put(
                 id,
-                new Source(copiedMillis, Math.max(known.waitStartMillis, copiedMillis), nowMillis));
+                new Source(
+                    copiedMillis, known.startMillis, known.startServiceMillis, serviceMillis));
           }
         });
     slowest = null;
   }
 
-  /**
-   * Forgets the sources of stopped tasks, and returns the time up to which all others are copied,
-   * or the highest long. No wait counts from before {@code disruptionMillis}.
-   */
-  long update(long nowMillis, long disruptionMillis) {
-    long expiredMillis = nowMillis - MAX_WAIT_MILLIS;
-    if (Math.max(getSlowest().reportMillis, disruptionMillis) <= expiredMillis) {
-      sourcesById.values().removeIf(source -> source.reportMillis <= expiredMillis);
-      slowest = null;
+  /** Forgets the sources of stopped tasks, and ends the first copies that have timed out. */
+  void update(long nowMillis) {
+    floor.advance(clock);
+    floor.lowerTo(nowMillis - MAX_WAIT_MILLIS);
+    if (clock.getMillis() < nextTimeoutMillis) {
+      return;
     }
-    Source least = getSlowest();
-    return Math.max(least.waitStartMillis, disruptionMillis) <= expiredMillis
-        ? expiredMillis
-        : least.copiedMillis;
+    sourcesById
+        .values()
+        .removeIf(source -> source.reportServiceMillis + MAX_WAIT_MILLIS <= clock.getMillis());
+    // Any time after the epoch is subject to the floor.
+    sourcesById.replaceAll(
+        (_, source) ->
+            source.getTimeoutMillis() > clock.getMillis()
+                ? source
+                : new Source(
+                    1, source.startMillis, source.startServiceMillis, source.reportServiceMillis));
+    nextTimeoutMillis =
+        sourcesById.values().stream().mapToLong(Source::getTimeoutMillis).min().orElse(0);
+    slowest = null;
   }
 
-  private Source getSlowest() {
+  private Optional<Map.Entry<Long, Source>> findSlowest() {
     if (slowest == null) {
       slowest =
-          sourcesById.values().stream()
-              .reduce(
-                  new Source(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE), Source::getMinimum);
+          sourcesById.entrySet().stream()
+              .min(Comparator.comparingLong(entry -> entry.getValue().copiedMillis))
+              .map(Map.Entry::copyOf)
+              .orElse(null);
     }
-    return slowest;
+    return Optional.ofNullable(slowest);
+  }
+
+  /** Returns the time up to which all sources are copied, or the highest long. */
+  long getLimitMillis() {
+    return findSlowest()
+        .map(entry -> entry.getValue().copiedMillis)
+        .map(copiedMillis -> copiedMillis == 0 ? 0 : Math.max(copiedMillis, floor.getMillis()))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns what decides {@link #getLimitMillis}. */
+  Optional<Watermark.Wait> findWait() {
+    return findSlowest()
+        .map(
+            entry ->
+                new Watermark.Wait(
+                    "a Kafka Connect task has stopped or lags",
+                    Optional.of("source partition " + Long.toHexString(entry.getKey())),
+                    Math.max(entry.getValue().startMillis, getLimitMillis())));
   }
 
   void restore(WireReader reader) {
     for (int count = reader.readCount(); count > 0; count--) {
       sourcesById.put(
           reader.readLong(),
-          new Source(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()));
+          new Source(
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong(),
+              reader.readVarLong()));
     }
+    floor.restore(reader);
   }
 
   void writeTo(WireWriter writer) {
     writer.writeVarInt(sourcesById.size());
     sourcesById.forEach(
-        (id, source) ->
-            writer
-                .writeLong(id)
-                .writeVarLong(source.copiedMillis)
-                .writeVarLong(source.waitStartMillis)
-                .writeVarLong(source.reportMillis));
+        (id, source) -> {
+          writer.writeLong(id).writeVarLong(source.copiedMillis).writeVarLong(source.startMillis);
+          writer.writeVarLong(source.startServiceMillis).writeVarLong(source.reportServiceMillis);
+        });
+    floor.writeTo(writer);
   }
 }

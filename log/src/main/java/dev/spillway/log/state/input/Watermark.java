@@ -6,14 +6,22 @@ import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.log.state.command.BatchDescriptor;
+import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.input.migration.Level1Backlog;
+import dev.spillway.log.state.input.migration.Level1ProducerBacklog;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The watermark of one table: the lesser of its greatest event time and the arrival time, minus the
  * declared delay. It changes only between entries, never decreases, and each slice pins its value.
  *
  * <p>The invariant: it is at most what that formula gives for the committed input, unless the table
- * is idle. A report that is missing or late therefore delays results, but makes no event late.
+ * is idle or a {@link ForcedAdvance} ends a refusal. A report that is missing or late therefore
+ * delays results, but makes no event late.
  *
  * <p>For example, with a delay of 2 s, an event of 12:00:05.1 is reported at 12:00:05.2. The next
  * slice has the watermark 12:00:03.1, and rejects the events of a step that ends at 12:00:03.
@@ -32,8 +40,22 @@ public final class Watermark {
     SOURCE
   }
 
-  private final ProducerBacklog backlog = new ProducerBacklog();
-  private final SourceBacklog sources = new SourceBacklog();
+  /**
+   * Why the watermark is behind the table's input.
+   *
+   * @param writer the one that it waits for, if that is known
+   * @param startMillis the arrival time from which windows are delayed
+   */
+  public record Wait(String cause, Optional<String> writer, long startMillis) {}
+
+  private final ServiceClock clock = new ServiceClock();
+  private final ProducerBacklog backlog = new ProducerBacklog(clock);
+  private final SourceBacklog sources = new SourceBacklog(clock);
+  private final ForcedAdvance forced = new ForcedAdvance();
+
+  /** It replaces the four above until the first entry of feature level 2. */
+  private @Nullable Level1Backlog level1 = new Level1Backlog();
+
   private Mode mode = Mode.NO_INPUT;
   private long millis;
   private long greatestMillis;
@@ -43,6 +65,18 @@ public final class Watermark {
 
   /** The time of the last batch or of {@link #startWith}, or 0. */
   private long activeMillis;
+
+  /** The same in service time. */
+  private long activeServiceMillis;
+
+  /** The event time that the table had reached at the last update, without holds. */
+  private long positionMillis;
+
+  /** The declared delay at the last update. */
+  private long delayMillis;
+
+  /** The oldest batch before the first watermark. */
+  private long oldestMillis = Long.MAX_VALUE;
 
   /** No accepted event has a later time than this. */
   private long horizonMillis;
@@ -64,6 +98,20 @@ public final class Watermark {
     return mode;
   }
 
+  /** Returns why the mode is {@link Mode#BACKLOG} or {@link Mode#SOURCE}, from feature level 2. */
+  public Optional<Wait> findWait() {
+    return switch (mode) {
+      case BACKLOG -> backlog.findWait();
+      case SOURCE -> sources.findWait();
+      default -> Optional.empty();
+    };
+  }
+
+  /** Returns the arrival time at which steps were last closed to end a refusal, or 0. */
+  public long getForcedMillis() {
+    return forced.getLastAdvanceMillis();
+  }
+
   public long getInputBoundMillis() {
     return inputBoundMillis;
   }
@@ -74,7 +122,11 @@ public final class Watermark {
 
   /** Takes a report of a Kafka Connect task. */
   public void addSourceTimes(Map<Long, Long> copiedMillisBySource, long nowMillis) {
-    sources.addReport(copiedMillisBySource, nowMillis);
+    if (level1 == null) {
+      sources.addReport(copiedMillisBySource, nowMillis);
+    } else {
+      level1.sources().addReport(copiedMillisBySource, nowMillis);
+    }
   }
 
   public long getHorizonMillis() {
@@ -91,35 +143,129 @@ public final class Watermark {
     greatestMillis = Math.max(greatestMillis, timeMillis);
   }
 
-  /** Takes note of a batch that has committed or was refused. */
-  public void addBatch(BatchDescriptor batch, boolean isCommitted, long nowMillis) {
-    activeMillis = nowMillis;
-    hasRefusal |= !isCommitted;
-    backlog.addBatch(batch, isCommitted, nowMillis);
+  /** Takes note of a batch that the node {@code nodeId} has received. */
+  public void addBatch(BatchDescriptor batch, Status status, int nodeId, long nowMillis) {
+    boolean isCommitted = status == Status.COMMITTED;
+    if (isCommitted || status == Status.REFUSED) {
+      activeMillis = nowMillis;
+      activeServiceMillis = clock.getMillis();
+      hasRefusal |= !isCommitted;
+      if (level1 == null) {
+        clock.addAttempt(isCommitted, nowMillis);
+        backlog.addBatch(batch, isCommitted, nodeId, nowMillis);
+      } else {
+        level1.producers().addBatch(batch, isCommitted, nowMillis);
+      }
+    } else if (level1 == null
+        && (status == Status.SEQUENCE_GAP
+            || (status == Status.DUPLICATE && batch.key().kind() != ProducerKey.Kind.KEYED))) {
+      // Its writer is still retrying, and has not shown how far behind it is.
+      backlog.addBatch(batch, false, nodeId, nowMillis);
+    }
   }
 
   /** Starts the idle timeout of a table without input, once {@code joined} has begun. */
   public void startWith(Watermark joined, long nowMillis) {
     if (activeMillis == 0 && joined.activeMillis != 0) {
       activeMillis = nowMillis;
+      activeServiceMillis = clock.getMillis();
     }
   }
 
   /** Takes what a collector has found in all input up to the arrival time {@code endMillis}. */
   public void addInput(long endMillis, EventTimes times) {
     addEventTime(times.greatestMillis());
-    backlog.addInput(endMillis, times.oldestBatchMillis());
+    if (level1 != null) {
+      level1.producers().addInput(endMillis, times.oldestBatchMillis());
+      return;
+    }
+    backlog.addInput(endMillis, times.oldestBatchMillis(), delayMillis);
+    if (millis == 0) {
+      oldestMillis = Math.min(oldestMillis, times.oldestBatchMillis());
+    }
   }
 
   /**
    * Advances the watermark after the commands of an entry.
    *
    * @param previousMillis the time of the previous entry
-   * @param isDisrupted whether producers may have been unable to write since then
-   * @param maxMillis the highest value that the table's views allow now. It delays the first
-   *     watermark instead of lowering it
    */
   public void update(
+      WatermarkDefinition definition,
+      long previousMillis,
+      long nowMillis,
+      Availability availability,
+      ViewDemands demands) {
+    delayMillis = definition.delayMillis();
+    if (level1 != null) {
+      leaveLevel1(level1, nowMillis);
+    }
+    clock.advance(availability, previousMillis, nowMillis);
+    if (availability.isOutage()
+        || availability.hasLostNode()
+        || availability.refusals() != Availability.Refusals.NONE
+        || hasRefusal) {
+      backlog.addDisruption(positionMillis > 0 ? positionMillis : previousMillis, nowMillis);
+    }
+    hasRefusal = false;
+    boolean isIdle =
+        activeMillis != 0
+            && clock.getMillis() - activeServiceMillis >= definition.idleTimeoutMillis();
+    long targetMillis = isIdle ? nowMillis : getGreatestUntil(nowMillis);
+    positionMillis = Math.max(targetMillis, millis == 0 ? 0 : millis + delayMillis);
+    backlog.update(
+        WriterTimeouts.create(definition),
+        availability,
+        positionMillis,
+        demands.hasCollector(),
+        nowMillis);
+    sources.update(nowMillis);
+    if (activeMillis == 0) {
+      return;
+    }
+
+    long sourceMillis = sources.getLimitMillis();
+    setMode(targetMillis, sourceMillis, backlog.isPending(), isIdle);
+    long heldMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
+    advanceTo(
+        Math.max(heldMillis - delayMillis, computeForcedMillis(demands, nowMillis)),
+        demands.maxMillis());
+  }
+
+  private long computeForcedMillis(ViewDemands demands, long nowMillis) {
+    long openMillis = millis > 0 ? millis : Math.min(oldestMillis, positionMillis);
+    // The publication of a closed step can end the refusal by itself.
+    boolean isBlocked = openMillis > 0 && demands.blockingStepEndMillis() > millis;
+    return forced.update(
+        isBlocked ? demands.blockingStepEndMillis() : Long.MAX_VALUE,
+        openMillis,
+        positionMillis - delayMillis,
+        nowMillis - delayMillis,
+        nowMillis);
+  }
+
+  private void leaveLevel1(Level1Backlog previous, long nowMillis) {
+    level1 = null;
+    positionMillis = millis == 0 ? 0 : millis + delayMillis;
+    activeServiceMillis = clock.getMillis();
+    sources.addReport(previous.sources().getCopiedMillisById(), nowMillis);
+    if (previous.producers().isPending()) {
+      backlog.addDisruption(positionMillis > 0 ? positionMillis : nowMillis, nowMillis);
+    }
+  }
+
+  /** Returns whether {@link #update} has never been called. */
+  public boolean isAtLevel1() {
+    return level1 != null;
+  }
+
+  /**
+   * As {@link #update}, for an entry of feature level 1.
+   *
+   * @param isDisrupted whether producers may have been unable to write since the previous entry
+   * @param maxMillis see {@link ViewDemands}
+   */
+  public void updateAtLevel1(
       WatermarkDefinition definition,
       long previousMillis,
       long nowMillis,
@@ -129,25 +275,33 @@ public final class Watermark {
       return;
     }
 
-    long positionMillis = millis + definition.delayMillis();
-    backlog.update(
+    Level1Backlog rules = Objects.requireNonNull(level1, "the watermark has left level 1");
+    Level1ProducerBacklog producers = rules.producers();
+    producers.update(
         definition.idleTimeoutMillis(),
-        previousMillis - positionMillis,
+        previousMillis - millis - definition.delayMillis(),
         nowMillis,
         isDisrupted || hasRefusal);
     hasRefusal = false;
     boolean isIdle =
-        nowMillis - Math.max(activeMillis, backlog.getDisruptionMillis())
+        nowMillis - Math.max(activeMillis, producers.getDisruptionMillis())
             >= definition.idleTimeoutMillis();
     long targetMillis = isIdle ? nowMillis : getGreatestUntil(nowMillis);
-    long sourceMillis = sources.update(nowMillis, backlog.getDisruptionMillis());
+    long sourceMillis = rules.sources().update(nowMillis, producers.getDisruptionMillis());
+    setMode(targetMillis, sourceMillis, producers.isPending(), isIdle);
+    long heldMillis = Math.min(targetMillis, Math.min(sourceMillis, producers.getLimitMillis()));
+    advanceTo(heldMillis - definition.delayMillis(), maxMillis);
+  }
+
+  private void setMode(long targetMillis, long sourceMillis, boolean hasBacklog, boolean isIdle) {
     if (sourceMillis < targetMillis - SourceBacklog.USUAL_LAG_MILLIS) {
       mode = Mode.SOURCE;
     } else {
-      mode = backlog.isPending() ? Mode.BACKLOG : isIdle ? Mode.IDLE : Mode.EVENT_TIME;
+      mode = hasBacklog ? Mode.BACKLOG : isIdle ? Mode.IDLE : Mode.EVENT_TIME;
     }
-    targetMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
-    long nextMillis = targetMillis - definition.delayMillis();
+  }
+
+  private void advanceTo(long nextMillis, long maxMillis) {
     // Views start at the first watermark, and maxMillis is near the epoch if it was estimated
     // before any event time was known.
     if (millis > 0 || nextMillis <= maxMillis) {
@@ -166,14 +320,36 @@ public final class Watermark {
     activeMillis = reader.readVarLong();
     horizonMillis = reader.readVarLong();
     inputBoundMillis = reader.readVarLong();
+    if (reader.getVersion() <= 9 || reader.readBoolean()) {
+      level1 = Level1Backlog.readFrom(reader);
+      return;
+    }
+    level1 = null;
+    activeServiceMillis = reader.readVarLong();
+    positionMillis = reader.readVarLong();
+    delayMillis = reader.readVarLong();
+    oldestMillis = reader.readVarLong();
+    clock.restore(reader);
     sources.restore(reader);
     backlog.restore(reader);
+    forced.restore(reader);
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeEnum(mode).writeVarLong(millis).writeVarLong(greatestMillis);
     writer.writeVarLong(activeMillis).writeVarLong(horizonMillis).writeVarLong(inputBoundMillis);
+    if (writer.getVersion() > 9) {
+      writer.writeBoolean(level1 != null);
+    }
+    if (level1 != null) {
+      level1.writeTo(writer);
+      return;
+    }
+    writer.writeVarLong(activeServiceMillis).writeVarLong(positionMillis);
+    writer.writeVarLong(delayMillis).writeVarLong(oldestMillis);
+    clock.writeTo(writer);
     sources.writeTo(writer);
     backlog.writeTo(writer);
+    forced.writeTo(writer);
   }
 }

@@ -2,103 +2,97 @@ package dev.spillway.log.state.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.spillway.codec.WireReader;
-import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
-import dev.spillway.engine.plan.DataType;
-import dev.spillway.engine.plan.Expression;
-import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.input.Availability.Refusals;
+import dev.spillway.log.state.producer.AppendResult.Status;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WatermarkTest {
-  private static final long DELAY_MILLIS = 2000;
+  private static final long DELAY_MILLIS = WatermarkDriver.DELAY_MILLIS;
   private static final long TICK_MILLIS = 100;
-  private static final WatermarkDefinition DEFINITION =
-      new WatermarkDefinition(
-          "time", new Expression.ColumnReference(DataType.TIMESTAMP, 0), DELAY_MILLIS, 10_000);
   private static final ProducerKey FAST = ProducerKey.forKafka(1, 0, 0);
   private static final ProducerKey SLOW = ProducerKey.forKafka(2, 0, 0);
 
-  private Watermark watermark = new Watermark();
   private long nowMillis = 1_000_000;
-  private long previousMillis = nowMillis;
+  private WatermarkDriver driver = new WatermarkDriver(2, nowMillis);
+  private long blockingStepEndMillis = Long.MAX_VALUE;
   private long oldestMillis = Long.MAX_VALUE;
 
   @Test
   void followsTheLesserOfEventAndArrivalTimeAndThenTheClock() {
     runFor(20_000, () -> {});
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
 
     long eventMillis = nowMillis - 30_000;
     write(FAST, eventMillis);
     runFor(9_000, () -> {});
-    assertThat(watermark.getMillis()).isEqualTo(eventMillis - DELAY_MILLIS);
+    assertThat(driver.watermark.getMillis()).isEqualTo(eventMillis - DELAY_MILLIS);
 
     runFor(1_100, () -> {});
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.IDLE);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.IDLE);
     runFor(1_000, () -> write(FAST, nowMillis + 50_000));
-    assertThat(watermark.getMillis()).isEqualTo(previousMillis - DELAY_MILLIS);
+    assertThat(driver.watermark.getMillis()).isEqualTo(driver.previousMillis - DELAY_MILLIS);
   }
 
   @Test
   void tableWithoutInputBecomesIdleAfterTheFirstBatchOfAJoinedOne() {
     Watermark joined = new Watermark();
-    Runnable startWithJoined = () -> watermark.startWith(joined, nowMillis);
+    Runnable startWithJoined = () -> driver.watermark.startWith(joined, nowMillis);
     runFor(20_000, startWithJoined);
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
 
-    joined.addBatch(createBatch(FAST), true, nowMillis);
+    joined.addBatch(createBatch(FAST), Status.COMMITTED, 0, nowMillis);
     runFor(9_000, startWithJoined);
-    assertThat(watermark.getMillis()).isZero();
+    assertThat(driver.watermark.getMillis()).isZero();
 
     runFor(2_000, startWithJoined);
-    assertThat(watermark.getMillis()).isEqualTo(previousMillis - DELAY_MILLIS);
+    assertThat(driver.watermark.getMillis()).isEqualTo(driver.previousMillis - DELAY_MILLIS);
   }
 
   @Test
   void followsTheSlowestBacklogAfterAnOutage() {
     runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
-    long[] slowMillis = {previousMillis};
+    long[] slowMillis = {driver.previousMillis};
     nowMillis += 60_000;
     update(true);
 
-    runFor(8_000, () -> write(FAST, nowMillis));
-    assertThat(watermark.getMillis()).isEqualTo(slowMillis[0] - DELAY_MILLIS);
-    while (slowMillis[0] < nowMillis) {
-      runFor(
-          TICK_MILLIS,
-          () -> {
-            slowMillis[0] = Math.min(nowMillis + TICK_MILLIS, slowMillis[0] + 3 * TICK_MILLIS);
-            write(FAST, nowMillis);
-            write(SLOW, slowMillis[0]);
-          });
-      assertThat(watermark.getMillis())
-          .isBetween(slowMillis[0] - DELAY_MILLIS - 2000, slowMillis[0]);
-    }
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+    runFor(30_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMillis()).isEqualTo(slowMillis[0] - DELAY_MILLIS);
+    assertThat(driver.watermark.findWait().orElseThrow().writer())
+        .contains("partition 0 of Kafka producer 2 via node 0");
+    runFor(
+        60_000,
+        () -> {
+          assertThat(driver.watermark.getMillis()).isLessThan(slowMillis[0]);
+          slowMillis[0] = Math.min(nowMillis, slowMillis[0] + 3 * TICK_MILLIS);
+          write(FAST, nowMillis);
+          write(SLOW, slowMillis[0]);
+        });
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
   }
 
   @Test
   void standsWhileAProducerIsRefused() {
     runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
-    long heldMillis = watermark.getMillis();
+    long heldMillis = driver.watermark.getMillis();
 
     runFor(
         60_000,
         () -> {
           write(FAST, nowMillis);
-          watermark.addBatch(createBatch(SLOW), false, nowMillis);
+          refuse(SLOW);
         });
-    assertThat(watermark.getMillis()).isEqualTo(heldMillis);
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
 
-    runFor(11_000, () -> write(FAST, nowMillis));
-    assertThat(watermark.getMillis())
+    runFor(36_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMillis())
         .as("after the refused producer has gone")
-        .isEqualTo(previousMillis - DELAY_MILLIS);
+        .isEqualTo(driver.previousMillis - DELAY_MILLIS);
   }
 
   @Test
@@ -113,7 +107,93 @@ class WatermarkTest {
 
     runFor(11_000, writeBoth);
 
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+  }
+
+  @Test
+  void stopsWaitingForAProducerWhoseClockStands() {
+    runFor(3_000, () -> write(FAST, nowMillis));
+    long stoppedMillis = nowMillis;
+    update(true);
+
+    runFor(
+        240_000,
+        () -> {
+          write(FAST, nowMillis);
+          write(SLOW, stoppedMillis);
+        });
+
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+  }
+
+  @Test
+  void closesAStepThatCausesARefusalOnceItHasEnded() {
+    runFor(3_000, () -> write(FAST, nowMillis));
+    long heldMillis = driver.watermark.getMillis();
+    blockingStepEndMillis = nowMillis + 60_000;
+
+    runFor(60_000, () -> refuse(FAST));
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
+    assertThat(driver.watermark.getForcedMillis()).isZero();
+
+    runFor(30_000, () -> refuse(FAST));
+    assertThat(driver.watermark.getMillis()).isEqualTo(blockingStepEndMillis);
+    assertThat(driver.watermark.getForcedMillis()).isEqualTo(blockingStepEndMillis + DELAY_MILLIS);
+  }
+
+  @Test
+  void refusedProducersTakeBoundedSpace() {
+    long[] producerId = {0};
+    Runnable refuseNewProducers =
+        () -> {
+          for (int count = 0; count < 10_000; count++) {
+            refuse(ProducerKey.forKafka(1_000_000 + producerId[0]++, 0, 0));
+          }
+        };
+    runFor(1_000, refuseNewProducers);
+    int byteCount = driver.reloadSnapshot();
+
+    runFor(1_000, refuseNewProducers);
+
+    assertThat(driver.reloadSnapshot())
+        .as("after 100,000 more producers")
+        .isLessThan(byteCount + 1000);
+  }
+
+  @Test
+  void keepsABacklogAndASourceOfLevel1() {
+    driver = new WatermarkDriver(1, nowMillis);
+    runFor(3_000, () -> write(FAST, nowMillis));
+    long heldMillis = driver.watermark.getMillis();
+    long copiedMillis = nowMillis + 1_000;
+    nowMillis += 60_000;
+    driver.watermark.addSourceTimes(Map.of(1L, copiedMillis), nowMillis);
+    update(true);
+
+    driver.featureLevel = 2;
+    runFor(9_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
+    runFor(2_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMillis()).isEqualTo(copiedMillis - DELAY_MILLIS);
+  }
+
+  @Test
+  void disruptionsSuspendTheWaitForAStoppedConnectTaskWithoutRestartingIt() {
+    runFor(3_000, () -> write(FAST, nowMillis));
+    long copiedMillis = nowMillis;
+    driver.watermark.addSourceTimes(Map.of(1L, copiedMillis), nowMillis);
+    Runnable writeAndPause =
+        () -> {
+          runFor(60_000, () -> write(FAST, nowMillis));
+          nowMillis += 600_000;
+          update(true);
+        };
+
+    IntStream.range(0, 4).forEach(_ -> writeAndPause.run());
+    assertThat(driver.watermark.getMillis()).isEqualTo(copiedMillis - DELAY_MILLIS);
+
+    runFor(61_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
   }
 
   @Test
@@ -121,12 +201,12 @@ class WatermarkTest {
     Runnable write = () -> write(ProducerKey.forIdempotencyKey("key"), nowMillis);
     runFor(3_000, write);
     update(true);
-    long heldMillis = watermark.getMillis();
+    long heldMillis = driver.watermark.getMillis();
 
     runFor(9_000, write);
-    assertThat(watermark.getMillis()).isEqualTo(heldMillis);
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
     runFor(2_000, write);
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
   }
 
   @Test
@@ -134,23 +214,27 @@ class WatermarkTest {
     Runnable writeAndLag =
         () -> {
           write(FAST, nowMillis);
-          watermark.addSourceTimes(Map.of(1L, nowMillis, 2L, nowMillis - 60_000), nowMillis);
+          driver.watermark.addSourceTimes(Map.of(1L, nowMillis, 2L, nowMillis - 60_000), nowMillis);
         };
     runFor(3_000, writeAndLag);
-    assertThat(watermark.getMode()).isEqualTo(Watermark.Mode.SOURCE);
-    long heldMillis = previousMillis - 60_000 - DELAY_MILLIS;
-    assertThat(watermark.getMillis()).isEqualTo(heldMillis);
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.SOURCE);
+    long heldMillis = driver.previousMillis - 60_000 - DELAY_MILLIS;
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
 
     runFor(230_000, () -> {});
-    assertThat(watermark.getMillis()).isEqualTo(heldMillis);
+    assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
     runFor(71_000, () -> {});
-    assertThat(watermark.getMillis()).isEqualTo(previousMillis - DELAY_MILLIS);
+    assertThat(driver.watermark.getMillis()).isEqualTo(driver.previousMillis - DELAY_MILLIS);
   }
 
   private void write(ProducerKey producer, long eventMillis) {
-    watermark.addBatch(createBatch(producer), true, nowMillis);
+    driver.watermark.addBatch(createBatch(producer), Status.COMMITTED, 0, nowMillis);
     oldestMillis = Math.min(oldestMillis, eventMillis);
-    watermark.addEventTime(eventMillis);
+    driver.watermark.addEventTime(eventMillis);
+  }
+
+  private void refuse(ProducerKey producer) {
+    driver.watermark.addBatch(createBatch(producer), Status.REFUSED, 0, nowMillis);
   }
 
   private static BatchDescriptor createBatch(ProducerKey producer) {
@@ -165,15 +249,14 @@ class WatermarkTest {
   }
 
   /** Ends an entry, whose input a collector processes at once, and continues from a snapshot. */
-  private void update(boolean isDisrupted) {
-    watermark.update(DEFINITION, previousMillis, nowMillis, isDisrupted, Long.MAX_VALUE);
-    previousMillis = nowMillis;
+  private void update(boolean isOutage) {
+    driver.update(
+        nowMillis,
+        new Availability(isOutage, false, Refusals.NONE, _ -> true),
+        blockingStepEndMillis);
     nowMillis += TICK_MILLIS;
-    watermark.addInput(nowMillis, new EventTimes(0, oldestMillis, 0, List.of()));
+    driver.watermark.addInput(nowMillis, new EventTimes(0, oldestMillis, 0, List.of()));
     oldestMillis = Long.MAX_VALUE;
-    WireWriter writer = new WireWriter();
-    watermark.writeTo(writer);
-    watermark = new Watermark();
-    watermark.restore(new WireReader(writer.toBuffer()));
+    driver.reloadSnapshot();
   }
 }

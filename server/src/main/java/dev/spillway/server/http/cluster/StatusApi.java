@@ -10,6 +10,7 @@ import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.input.Watermark;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterStatus.NodeStatus;
 import dev.spillway.server.api.ClusterStatus.RejectedProducer;
@@ -177,6 +178,7 @@ public final class StatusApi {
 
   private static ObjectNode describeTable(TableStatus table) {
     Optional<Refusal> refusal = table.refusals().stream().findFirst();
+    Optional<Watermark.Wait> wait = table.watermark().flatMap(WatermarkStatus::hold);
     return Json.createObject()
         .put("name", table.name())
         .put("delay_ms", table.delayMillis())
@@ -197,6 +199,16 @@ public final class StatusApi {
             table
                 .watermark()
                 .map(watermark -> watermark.mode().name().toLowerCase(Locale.ROOT))
+                .orElse(null))
+        .put("watermark_reason", wait.map(Watermark.Wait::cause).orElse(null))
+        .put("watermark_writer", wait.flatMap(Watermark.Wait::writer).orElse(null))
+        .put(
+            "watermark_forced_time",
+            table
+                .watermark()
+                .map(WatermarkStatus::forcedMillis)
+                .filter(millis -> millis > 0)
+                .map(Json::formatTime)
                 .orElse(null))
         .put("refusal_cause", refusal.map(StatusApi::getCauseName).orElse(null))
         .put("refusal_reason", refusal.map(Refusal::reason).orElse(null));

@@ -16,7 +16,7 @@ class ReleasedFormatsTest {
     "engine.plan.Expression, 8",
     "engine.plan.Window$Kind, 4",
     "log.state.command.Command, 40",
-    "log.state.command.Refusal$Cause, 8",
+    "log.state.command.Refusal$Cause, 9",
     "log.consensus.message.ConsensusMessage, 9",
     "transport.PeerChannel, 11",
     "worker.protocol.RouterMessage, 6",
