@@ -221,6 +221,10 @@ public final class TaskExecutor {
     return tryExecute(ranges, TaskLimits.NONE);
   }
 
+  public boolean callsUdf() {
+    return callsUdf;
+  }
+
   /** Returns the progress of the running task. An aborted task returns an empty buffer. */
   public EvaluationProgress getProgress() {
     return columnReaders[0].compiler.getProgress();

@@ -55,6 +55,19 @@ final class ExitSignals {
     }
   }
 
+  /**
+   * Returns whether any thread has begun an exit that runs the shutdown hooks. A flag that a hook
+   * sets would race with the other hooks.
+   */
+  static boolean isShutdownInProgress() {
+    try {
+      var _ = Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException e) {
+      return true;
+    }
+  }
+
   static boolean hasReceivedSignal() {
     return hasReceivedSignal;
   }

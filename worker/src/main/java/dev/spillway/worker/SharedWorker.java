@@ -77,7 +77,7 @@ final class SharedWorker {
   }
 
   /**
-   * Returns when the worker has ended. The result is false if user code has failed.
+   * Returns when the worker has ended. The result is false if user code has crashed.
    *
    * @param warmUpMessages see {@link WarmUp}
    */
@@ -104,7 +104,7 @@ final class SharedWorker {
         }
         watchdog.deliverMessage(session, delivery.message(), delivery.arrivalNanos());
         if (session.isFinished()) {
-          return delivery.message() instanceof RouterMessage.Retire;
+          return !session.hasCrashed();
         }
         if (!hasPlan && session.hasPlan()) {
           hasPlan = true;

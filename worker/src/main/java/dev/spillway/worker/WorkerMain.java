@@ -50,7 +50,8 @@ public final class WorkerMain {
     PrintStream launcher = System.out;
     // The output of user code must not interleave with the reports.
     System.setOut(System.err);
-    SharedProcess sharedProcess = capacity > 1 ? new SharedProcess(new ConflictExit()) : null;
+    SharedProcess sharedProcess =
+        capacity > 1 ? new SharedProcess(new ConflictExit(launcher)) : null;
     new WorkerGroup(capacity, sharedProcess, launcher).run(System.in);
   }
 
@@ -93,6 +94,17 @@ public final class WorkerMain {
 
   /** No lambda, because the AOT cache holds only those that training has run. */
   private static final class ConflictExit implements SharedProcess.ConflictHandler {
+    private final PrintStream launcher;
+
+    ConflictExit(PrintStream launcher) {
+      this.launcher = launcher;
+    }
+
+    @Override
+    public void handleFailedCall() {
+      launcher.println(ProcessControl.FAILED_CALL);
+    }
+
     @Override
     public void handleConflict(String reason, boolean isPermanent) {
       System.err.println("These workers need a process each, because " + reason);

@@ -13,6 +13,7 @@ import dev.spillway.transport.Connection;
 import dev.spillway.transport.ConnectionListener;
 import dev.spillway.worker.jar.UdfFailures;
 import dev.spillway.worker.jar.UdfInitializers;
+import dev.spillway.worker.jar.UnconfirmedFailureException;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.RouterMessage;
 import dev.spillway.worker.protocol.RouterMessage.DropPlan;
@@ -54,6 +55,9 @@ public final class WorkerSession implements ConnectionListener {
 
   private static final String CRASH_PREFIX = "the executor crashed with ";
 
+  /** Shutdown hooks close what the functions use, so a call can fail or return a fallback. */
+  private static final String SHUTDOWN_REASON = "another thread of its executor called System.exit";
+
   private static final int WARM_UP_RECORD_COUNT = 128;
   private static final int MAX_WARM_UP_ITERATION_COUNT = 2_000;
 
@@ -67,6 +71,7 @@ public final class WorkerSession implements ConnectionListener {
   private final CompiledPlans plans = new CompiledPlans(this::compilePlan);
   private volatile @Nullable Evaluation evaluation;
   private boolean isFinished;
+  private boolean hasCrashed;
   private boolean isClosed;
 
   /** One run of user code, compared by identity. */
@@ -128,9 +133,14 @@ public final class WorkerSession implements ConnectionListener {
     send(hello);
   }
 
-  /** Returns whether the process must exit: it was retired, or user code has failed in it. */
+  /** Returns whether the executor must end: it was retired, or user code has failed in it. */
   public boolean isFinished() {
     return isFinished;
+  }
+
+  /** Returns whether an error has left the state of the whole process in doubt. */
+  boolean hasCrashed() {
+    return hasCrashed;
   }
 
   @Override
@@ -267,6 +277,7 @@ public final class WorkerSession implements ConnectionListener {
       cpuNanosPerRecord = request.warmUpMillis() > 0 ? warmUp(executor, request) : 0;
     } catch (RuntimeException | Error e) {
       reportFailure(request, false, CRASH_PREFIX + UdfFailures.describeFailure(e));
+      hasCrashed = true;
       finish();
       return;
     }
@@ -312,8 +323,18 @@ public final class WorkerSession implements ConnectionListener {
     ByteBuffer partial;
     try {
       partial = evaluate(executor, task, task.ranges());
+    } catch (UnconfirmedFailureException e) {
+      reportFailure(task, true, e.toString());
+      finish();
+      return;
     } catch (RuntimeException | Error e) {
       reportCrash(executor, task, e);
+      hasCrashed = true;
+      finish();
+      return;
+    }
+    if (executor.callsUdf() && ExitSignals.isShutdownInProgress()) {
+      reportFailure(task, true, SHUTDOWN_REASON);
       finish();
       return;
     }
@@ -339,7 +360,9 @@ public final class WorkerSession implements ConnectionListener {
   private void reportCrash(TaskExecutor executor, RunTask task, Throwable cause) {
     String description = UdfFailures.describeFailure(cause);
     boolean isLoadingError = UdfFailures.findLoadingError(cause).isPresent();
-    if (cause instanceof OutOfMemoryError
+    if (ExitSignals.isShutdownInProgress()) {
+      reportFailure(task, true, SHUTDOWN_REASON);
+    } else if (cause instanceof OutOfMemoryError
         && (isLoadingError
             || isHeapRetained()
             || (isSuspect(task) && hasFailedClass(executor, task)))) {

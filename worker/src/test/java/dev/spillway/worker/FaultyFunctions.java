@@ -90,6 +90,10 @@ public final class FaultyFunctions {
     if (action.equals("fail-after-shutdown-hook")) {
       failAfterShutdownHook();
     }
+    if (action.startsWith("during-exit-")) {
+      awaitShutdownHook();
+      return perform(action.substring("during-exit-".length()));
+    }
     if (action.equals("compute-in-thread")) {
       computeInThreads(1, 400_000_000);
     }
@@ -174,6 +178,20 @@ public final class FaultyFunctions {
                   perform("sleep");
                 }));
     resource.join();
+  }
+
+  /** Makes another thread exit, with a shutdown hook that never ends. */
+  private static void awaitShutdownHook() {
+    CompletableFuture<Boolean> hookStart = new CompletableFuture<>();
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  hookStart.complete(true);
+                  perform("block");
+                }));
+    Thread.ofPlatform().daemon().start(() -> perform("exit"));
+    hookStart.join();
   }
 
   private static void computeInThreads(int threadCount, long cpuNanosPerThread) {

@@ -3,6 +3,7 @@ package dev.spillway.worker;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.engine.Partials;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.sql.SqlPlanner;
@@ -106,6 +107,41 @@ class SharedProcessTest {
     List<Peer> successors = launchWorkers(3L, 4L);
     assertThat(listProcesses()).hasSize(2);
     assertCompletes(successors.getFirst(), "set-time-zone");
+  }
+
+  @Test
+  void aCallThatThrowsEndsOnlyItsWorkerAndYieldsNoDeadLetter() throws Exception {
+    List<Peer> workers = launchWorkers(1L, 2L);
+
+    assertIsUnconfirmed(workers.getFirst());
+
+    awaitEndedWorkers(1L);
+    assertCompletes(workers.getLast(), "a");
+    launchWorkers(3L);
+    assertThat(listProcesses()).hasSize(1);
+  }
+
+  @Test
+  void callsThatKeepThrowingRunInAProcessOfTheirOwn() throws Exception {
+    List<Peer> workers = launchWorkers(1L, 2L, 3L);
+    for (Peer worker : workers) {
+      WorkerProcessTest.sendTask(worker, 1, 600_000, false, "throw");
+    }
+    awaitEndedWorkers(1L, 2L, 3L);
+
+    for (Peer worker : launchWorkers(4L, 5L)) {
+      WorkerProcessTest.sendTask(worker, 1, 600_000, false, "throw");
+      var result = (WorkerMessage.TaskCompleted) worker.receiveWorkerMessage();
+      assertThat(Partials.hasDeadLetters(result.partial())).isTrue();
+    }
+  }
+
+  private static void assertIsUnconfirmed(Peer worker) throws InterruptedException {
+    WorkerProcessTest.sendTask(worker, 1, 600_000, false, "a", "throw");
+    assertThat(worker.receiveWorkerMessage())
+        .isInstanceOfSatisfying(
+            WorkerMessage.TaskFailed.class,
+            failure -> assertThat(failure.isStateFailure()).isTrue());
   }
 
   /** The second worker's call finds the first one's thread in a static field, and halts. */

@@ -24,6 +24,7 @@ public final class StatefulFunctions {
         }
       }
       case "crash" -> throw new NoClassDefFoundError("missing");
+      case "throw" -> throw new IllegalStateException("invalid command");
       default -> {}
     }
     return true;

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real executor processes against a scripted router. */
 class WorkerProcessTest {
@@ -182,6 +183,19 @@ class WorkerProcessTest {
     assertThat(worker.awaitClose())
         .map(WorkerMessage::decode)
         .allMatch(WorkerMessage.TaskRunning.class::isInstance);
+  }
+
+  /** A call may also return a fallback value when a hook has closed its resources. */
+  @ParameterizedTest
+  @ValueSource(strings = {"during-exit-throw", "during-exit-return"})
+  void sendsNoResultWhileShutdownHooksRun(String action) throws Exception {
+    Peer worker = startReadyWorker();
+
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, action);
+
+    assertThat(worker.receiveWorkerMessage())
+        .isInstanceOfSatisfying(
+            TaskFailed.class, failure -> assertThat(failure.isStateFailure()).isTrue());
   }
 
   @Test

@@ -287,6 +287,7 @@ public final class Router implements JobRunner {
             pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
             plans.getPlans().stream().allMatch(dispatcher.assignments::canBorrow),
             pool.getWorkerUtilization(),
+            2 * pool.getColdCount() > readyWorkerCount,
             fleet.isReshaped());
     Scaler.Target target = scaler.computeTarget(load, nowNanos);
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);

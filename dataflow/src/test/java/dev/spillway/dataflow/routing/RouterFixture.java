@@ -51,6 +51,12 @@ final class RouterFixture implements ResidentControl {
   /** For each job in order of completion: the time from its end until it was covered. */
   final List<Long> delaysMillis = new ArrayList<>();
 
+  /** The scans of the load's table, from the next slice on. Each gets its own offsets. */
+  List<TablePlan> scanPlans = List.of(FakeCluster.PLAN);
+
+  /** The share of the load that the router sees arrive. Below 1, it underestimates the demand. */
+  double visibleLoadShare = 1;
+
   long nanosPerRecord = 18_000;
   long otherNanosPerRecord;
 
@@ -103,7 +109,7 @@ final class RouterFixture implements ResidentControl {
   private int targetResidentCount;
   private int residentCount;
   private long lastResidentId;
-  private Job sliceJob;
+  private List<Job> sliceJobs = List.of();
   private long sliceEndMillis;
 
   RouterFixture(RouterConfig config, long seed) {
@@ -205,7 +211,7 @@ final class RouterFixture implements ResidentControl {
           @Override
           public void onCovered() {
             openJobCount--;
-            if (plan.equals(FakeCluster.PLAN)) {
+            if (scanPlans.contains(plan)) {
               delaysMillis.add(time.getWallMillis() - endMillis);
             }
           }
@@ -241,15 +247,17 @@ final class RouterFixture implements ResidentControl {
       if (time.getWallMillis() >= sliceEndMillis) {
         closeSlice();
         sliceEndMillis = (time.getWallMillis() / 1_000 + 1) * 1_000;
-        sliceJob = openJob(sliceEndMillis);
+        sliceJobs = scanPlans.stream().map(plan -> openJob(plan, sliceEndMillis)).toList();
       }
       double meanBatchCount = rates.applyAsDouble(millis) * STEP_MILLIS / 1e3 / BATCH_RECORD_COUNT;
       int batchCount = 0;
       for (double sum = random.nextExponential(); sum < meanBatchCount; batchCount++) {
         sum += random.nextExponential();
       }
-      InputChunk chunk = createChunk(random.ints(batchCount, 1, 2 * BATCH_RECORD_COUNT).toArray());
-      cluster.queuedRecordCount += chunk.recordCount();
+      int[] recordCounts = random.ints(batchCount, 1, 2 * BATCH_RECORD_COUNT).toArray();
+      InputChunk chunk = createChunk(recordCounts);
+      InputChunk visibleChunk = scaleChunk(chunk);
+      cluster.queuedRecordCount += visibleChunk.recordCount();
       double peerRate = fixedPeerRate > 0 ? fixedPeerRate : rates.applyAsDouble(millis);
       int peerCount =
           (int)
@@ -259,12 +267,20 @@ final class RouterFixture implements ResidentControl {
                   / 1e3);
       cluster.inputListener.accept(
           1, InputChunk.create(0, 0, List.of(new InputBatch(0, peerCount, 0, 0, peerCount))));
-      cluster.inputListener.accept(1, chunk);
-      sliceJob.addChunk(chunk);
+      cluster.inputListener.accept(1, visibleChunk);
+      sliceJobs.getFirst().addChunk(chunk);
+      sliceJobs.stream().skip(1).forEach(job -> job.addChunk(createChunk(recordCounts)));
       time.runFor(STEP_MILLIS);
       workerMillis += (long) STEP_MILLIS * launcher.getWorkerCount();
       peakWorkerCount = Math.max(peakWorkerCount, launcher.getWorkerCount());
     }
+  }
+
+  private InputChunk scaleChunk(InputChunk chunk) {
+    int count = (int) (visibleLoadShare * chunk.recordCount());
+    return visibleLoadShare == 1
+        ? chunk
+        : InputChunk.create(0, 0, List.of(new InputBatch(0, count, 0, 0, count)));
   }
 
   /** Rises from the normal to the peak rate in 2 s. */
@@ -296,9 +312,7 @@ final class RouterFixture implements ResidentControl {
   }
 
   private void closeSlice() {
-    if (sliceJob != null) {
-      sliceJob.close();
-    }
+    sliceJobs.forEach(Job::close);
   }
 
   private void recordCoverage(WireReader partial) {

@@ -268,10 +268,15 @@ class SlowPlanTest {
   }
 
   static TablePlan createUdfPlan(int tableId, String viewName, FunctionDefinition function) {
+    return createUdfPlan(tableId, 3, viewName, function);
+  }
+
+  static TablePlan createUdfPlan(
+      int tableId, int viewId, String viewName, FunctionDefinition function) {
     var filter = new Expression.UdfCall(DataType.BOOLEAN, function, List.of());
     var view =
         new ViewDefinition(
-            3,
+            viewId,
             viewName,
             "",
             tableId,

@@ -40,7 +40,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   /**
    * Creates a loader that has loaded nothing.
    *
-   * @param isInputReal failures are logged only while it holds, since warm-up input is synthetic
+   * @param isInputReal failures count only while it holds, since warm-up input is synthetic
    * @param sharedProcess null if no other executor runs in this process
    */
   public ExecutorUdfLoader(
@@ -113,7 +113,10 @@ public final class ExecutorUdfLoader implements UdfLoader {
     var _ = Thread.interrupted();
   }
 
-  /** Rethrows the errors that depend on this process, also if the function has wrapped them. */
+  /**
+   * Rethrows the errors that depend on this process, also if the function has wrapped them. In a
+   * shared process, any other failure throws {@link UnconfirmedFailureException}.
+   */
   @Override
   public void reportFailure(FunctionDefinition function, Throwable cause) {
     Optional<Error> processError =
@@ -121,7 +124,14 @@ public final class ExecutorUdfLoader implements UdfLoader {
     if (processError.isPresent()) {
       throw processError.get();
     }
-    if (isInputReal.getAsBoolean() && failedFunctions.add(function)) {
+    if (!isInputReal.getAsBoolean()) {
+      return;
+    }
+    if (sharedProcess != null) {
+      sharedProcess.reportFailedCall();
+      throw new UnconfirmedFailureException(function.name(), cause);
+    }
+    if (failedFunctions.add(function)) {
       System.err.println(
           "Function "
               + function.name()

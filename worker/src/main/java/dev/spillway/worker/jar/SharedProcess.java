@@ -30,10 +30,17 @@ public final class SharedProcess {
      * @param isPermanent whether the cause is in the jars, and so recurs in each process
      */
     void handleConflict(String reason, boolean isPermanent);
+
+    /** Learns that a worker ends with an {@link UnconfirmedFailureException}. */
+    default void handleFailedCall() {}
   }
 
   public SharedProcess(ConflictHandler handler) {
     this.handler = handler;
+  }
+
+  void reportFailedCall() {
+    handler.handleFailedCall();
   }
 
   void checkClass(String name, byte[] classFile) {

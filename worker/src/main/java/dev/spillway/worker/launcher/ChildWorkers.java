@@ -116,7 +116,7 @@ final class ChildWorkers {
 
   private boolean acceptsWorker(Group group) {
     WorkerProcess process = group.process;
-    return group.assignedCount < group.capacity
+    return group.assignedCount < Math.min(group.capacity, sharing.getMaxWorkerCount())
         && hasWorkers(group)
         && group.jarVersion == sharing.getVersion()
         && (process == null

@@ -3,8 +3,11 @@ package dev.spillway.worker.process;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.worker.protocol.RouterMessage;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -21,6 +24,12 @@ public final class ProcessSharing {
   /** A larger heap has no compressed pointers, without which the AOT cache is invalid. */
   private static final long MAX_SHARED_HEAP_BYTES = 30L << 30;
 
+  /** Each failed call replaces a shared worker, so this many within the interval end sharing. */
+  private static final int MAX_FAILED_CALL_COUNT = 3;
+
+  private static final long FAILED_CALL_INTERVAL_SECONDS = 10;
+
+  private final Deque<Long> failedCallNanos = new ArrayDeque<>();
   private final long initialHeapBytes;
   private final long workerHeapBytes;
   private List<UdfJars> udfJars = List.of();
@@ -67,6 +76,19 @@ public final class ProcessSharing {
     if (failedVersion == version && !isDisabled) {
       isDisabled = true;
       LOG.info("Each worker gets a process of its own, because {}", reason);
+    }
+  }
+
+  /** Notes that a UDF of {@code failedVersion} has thrown in a shared process. */
+  synchronized void recordFailedCall(int failedVersion, long nowNanos) {
+    failedCallNanos.removeIf(
+        nanos -> nowNanos - nanos > TimeUnit.SECONDS.toNanos(FAILED_CALL_INTERVAL_SECONDS));
+    failedCallNanos.add(nowNanos);
+    if (failedCallNanos.size() >= MAX_FAILED_CALL_COUNT) {
+      disable(
+          failedVersion,
+          "UDF calls have thrown on %d workers within %d s"
+              .formatted(failedCallNanos.size(), FAILED_CALL_INTERVAL_SECONDS));
     }
   }
 

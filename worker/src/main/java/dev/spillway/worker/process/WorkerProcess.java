@@ -31,11 +31,14 @@ public final class WorkerProcess {
 
   private final Process process;
   private final LongFunction<String> createCredential;
+  private final Runnable failedCallListener;
 
   /** Bounded by the process's workers and the membership changes during its life. */
   private final BlockingQueue<String> commands = new LinkedBlockingQueue<>();
 
-  WorkerProcess(Process process, LongFunction<String> createCredential) {
+  WorkerProcess(
+      Process process, LongFunction<String> createCredential, Runnable failedCallListener) {
+    this.failedCallListener = failedCallListener;
     this.process = process;
     this.createCredential = createCredential;
   }
@@ -105,6 +108,10 @@ public final class WorkerProcess {
   private void readOutput(Consumer<List<Long>> reportListener) {
     try (BufferedReader output = process.inputReader(UTF_8)) {
       for (String line = output.readLine(); line != null; line = output.readLine()) {
+        if (line.endsWith(ProcessControl.FAILED_CALL)) {
+          failedCallListener.run();
+          continue;
+        }
         String[] parts = line.split(ProcessControl.ENDED_WORKERS, 2);
         if (parts.length == 1 || !parts[0].isEmpty()) {
           System.out.println(parts[0]);

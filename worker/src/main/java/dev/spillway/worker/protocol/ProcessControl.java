@@ -11,6 +11,7 @@ package dev.spillway.worker.protocol;
  *   nodes ADDRESS...              lists the live nodes; a worker leaves a node that is missing
  * Standard output
  *   spillway-ended-workers WORKER_ID...   after each worker's end, and as a heartbeat
+ *   spillway-failed-call                  a UDF call has thrown, which ends a shared worker
  * </pre>
  *
  * <p>Credentials are not in the environment, where other processes could read them.
@@ -23,6 +24,8 @@ public final class ProcessControl {
 
   /** Native code and the JVM write to the same stream, so other text may precede this word. */
   public static final String ENDED_WORKERS = "spillway-ended-workers";
+
+  public static final String FAILED_CALL = "spillway-failed-call";
 
   public static final long HEARTBEAT_INTERVAL_MILLIS = 100;
 

@@ -95,6 +95,10 @@ public final class ExecutorPool {
         .orElse(1);
   }
 
+  public long getColdCount() {
+    return executors.stream().filter(RemoteExecutor::isCold).count();
+  }
+
   /** Returns the sum of the slowdowns of the cold workers. */
   public double sumColdSlowdowns() {
     double sum = 0;

@@ -43,6 +43,7 @@ public final class Scaler {
 
   private final ArrivalRate ownArrivals;
   private final ArrivalRate clusterArrivals;
+  private final BacklogTrend trend;
   private long idleUntilNanos;
   private double ownCores;
   private double meanCores;
@@ -61,6 +62,7 @@ public final class Scaler {
    * @param borrowableWorkerCount the other routers' workers that it can ask
    * @param canBorrow whether such workers may run all of its plans
    * @param workerUtilization the share of their time that its own workers spend on tasks
+   * @param isWarmingUp whether most of its own workers are still cold
    * @param isReshaped whether its own workers are connected or starting
    */
   public record Load(
@@ -73,6 +75,7 @@ public final class Scaler {
       int borrowableWorkerCount,
       boolean canBorrow,
       double workerUtilization,
+      boolean isWarmingUp,
       boolean isReshaped) {}
 
   /**
@@ -87,6 +90,7 @@ public final class Scaler {
     this.ownArrivals = ownArrivals;
     this.clusterArrivals = clusterArrivals;
     idleUntilNanos = nowNanos;
+    trend = new BacklogTrend(nowNanos);
   }
 
   /** Returns the cores that this node's arrivals needed at the last {@link #computeTarget}. */
@@ -100,6 +104,17 @@ public final class Scaler {
   }
 
   public Target computeTarget(Load load, long nowNanos) {
+    Target target = estimateTarget(load, nowNanos);
+    int minCount =
+        trend.computeMinWorkerCount(
+            load.backlogNanos(),
+            load.readyWorkerCount(),
+            load.workerUtilization() >= BUSY_UTILIZATION && !load.isWarmingUp(),
+            nowNanos);
+    return new Target(target.clusterCount(), Math.max(target.ownCount(), minCount));
+  }
+
+  private Target estimateTarget(Load load, long nowNanos) {
     if (clusterArrivals.getMeanRate(2_000) == 0 && load.backlogNanos() == 0) {
       idleUntilNanos = nowNanos;
     }
@@ -133,7 +148,7 @@ public final class Scaler {
               ? Math.max(0, 1 - (double) ExecutorRole.MAX_ROUTERS_PER_WORKER / load.nodeCount())
               : 1;
       double excessCores = Math.max(0, ownCores - cores) * unreachableShare;
-      // A backlog at most doubles the workers.
+      // A backlog at most doubles the workers, unless it keeps growing.
       double ownCount =
           cores + excessCores / TARGET_UTILIZATION + Math.min(drainCores, Math.max(cores, 2));
       return new Target(getWorkerCount(cores * load.nodeCount()), Math.max(1, (int) ownCount));

@@ -3,7 +3,9 @@ package dev.spillway.dataflow.routing.task;
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.command.Stall;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,12 +38,18 @@ public final class PlanRegistry {
         if (other.getTableId() == routed.getTableId()
             && other.isMeasured()
             && other.plan.callsUdf() == plan.callsUdf()) {
-          routed.recordWarmUp((long) other.getNanosPerRecord());
+          routed.recordWarmUp(
+              (long) (other.getNanosPerRecord() * countUdfViews(plan) / countUdfViews(other.plan)));
         }
       }
       plans.put(plan, routed);
     }
     return routed;
+  }
+
+  /** Returns at least 1. */
+  private static long countUdfViews(TablePlan plan) {
+    return Math.max(1, plan.views().stream().filter(ViewDefinition::callsUdf).count());
   }
 
   /** Returns whether a worker should load {@code plan}: it has input here or may get some soon. */
@@ -88,19 +96,46 @@ public final class PlanRegistry {
     return clusterDemand.computeMean(tableId -> nanosByTableId.getOrDefault(tableId, 0.0));
   }
 
-  /** Takes the costliest plan in use, because a table's plans may each cover some of its views. */
+  /** A table without input has the cost of its deployed plans, each of which scans all records. */
   private Map<Integer, Double> getNanosPerRecordByTableId() {
     Map<Integer, Double> nanosByTableId = new HashMap<>();
-    plans.values().stream()
-        .filter(RoutedPlan::hasInput)
-        .forEach(
-            plan ->
-                nanosByTableId.merge(
-                    plan.getTableId(), plan.isBlocked() ? 0 : plan.getNanosPerRecord(), Math::max));
-    plans.values().stream()
-        .filter(plan -> plan.isDeployed)
-        .forEach(plan -> nanosByTableId.putIfAbsent(plan.getTableId(), plan.getNanosPerRecord()));
+    Map<Integer, List<RoutedPlan>> activePlansByTableId = new HashMap<>();
+    for (RoutedPlan plan : plans.values()) {
+      if (plan.isDeployed) {
+        nanosByTableId.merge(plan.getTableId(), plan.getNanosPerRecord(), Double::sum);
+      }
+      if (plan.hasInput()) {
+        activePlansByTableId.computeIfAbsent(plan.getTableId(), _ -> new ArrayList<>()).add(plan);
+      }
+    }
+    activePlansByTableId.forEach(
+        (tableId, scans) -> nanosByTableId.put(tableId, computeNanosPerRecord(scans)));
     return nanosByTableId;
+  }
+
+  /**
+   * Divides the recent work of one table's {@code scans} by its recent records. Each view reads
+   * each record in one scan, so the scans of one view add up to the table's record count.
+   *
+   * <p>For example, 100 records had one scan of two views at 5 us, and 300 had a scan per view, at
+   * 1 and 5 us. The result is (100 * 5 + 300 * 1 + 300 * 5) / 400 us.
+   */
+  private static double computeNanosPerRecord(List<RoutedPlan> scans) {
+    Map<Integer, Double> recordCountsByViewId = new HashMap<>();
+    double tableRecordCount = 0;
+    double workNanos = 0;
+    for (RoutedPlan scan : scans) {
+      // A scan may have only a backlog.
+      double recordCount = Math.max(1, scan.recentRecordCount);
+      workNanos += scan.isBlocked() ? 0 : recordCount * scan.getNanosPerRecord();
+      tableRecordCount = Math.max(tableRecordCount, recordCount);
+      for (ViewDefinition view : scan.plan.views()) {
+        tableRecordCount =
+            Math.max(
+                tableRecordCount, recordCountsByViewId.merge(view.id(), recordCount, Double::sum));
+      }
+    }
+    return workNanos / tableRecordCount;
   }
 
   /** Returns, by table id, the time that one more record takes on {@code coreCount} cores. */
