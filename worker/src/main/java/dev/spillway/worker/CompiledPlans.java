@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.TablePlan;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +41,18 @@ final class CompiledPlans {
     removePlan(planId);
     Entry entry = new Entry(plan, executor, executor.estimateIdleBytes());
     while (!entriesById.isEmpty() && byteCount + entry.byteCount > MAX_BYTES) {
-      Map.Entry<Integer, Entry> oldest = entriesById.firstEntry();
-      WireWriter writer = new WireWriter();
-      oldest.getValue().plan.writeTo(writer);
-      removePlan(oldest.getKey());
-      evictedPlansById.put(oldest.getKey(), writer.toArray());
+      evictPlan(entriesById.firstEntry().getKey());
     }
     entriesById.put(planId, entry);
     byteCount += entry.byteCount;
+  }
+
+  /** Discards the executor of a compiled plan. Its next task gets a new one. */
+  void evictPlan(int planId) {
+    WireWriter writer = new WireWriter();
+    Objects.requireNonNull(entriesById.get(planId)).plan.writeTo(writer);
+    removePlan(planId);
+    evictedPlansById.put(planId, writer.toArray());
   }
 
   @Nullable TaskExecutor findExecutor(int planId) {

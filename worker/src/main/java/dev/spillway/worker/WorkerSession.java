@@ -6,6 +6,7 @@ import dev.spillway.engine.TaskExecutor;
 import dev.spillway.engine.TaskLimits;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
+import dev.spillway.engine.mirror.DamagedMirrorException;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.UdfLoader;
@@ -323,6 +324,12 @@ public final class WorkerSession implements ConnectionListener {
     ByteBuffer partial;
     try {
       partial = evaluate(executor, task, task.ranges());
+    } catch (DamagedMirrorException e) {
+      setEvaluation(null);
+      // The executor has stopped in the middle of a vector.
+      plans.evictPlan(task.planId());
+      send(new WorkerMessage.TaskDeferred(task.taskId()));
+      return;
     } catch (UnconfirmedFailureException e) {
       reportFailure(task, true, e.toString());
       finish();

@@ -34,6 +34,6 @@ public final class HeapMirrors implements MirrorStore, MirrorSource {
     MirrorShard[] shards = shardsByName.get(name);
     return shards == null || Arrays.stream(shards).anyMatch(Objects::isNull)
         ? null
-        : MirrorVersion.tryOpen(shards.clone(), versionMillis, () -> {});
+        : MirrorVersion.tryOpen(shards.clone(), versionMillis, () -> {}, _ -> {});
   }
 }

@@ -12,8 +12,12 @@ import java.nio.ByteOrder;
  *
  * <p>The buffer has a header, the slots, and then the entries. An <em>entry</em> is one change of a
  * key, with the first second whose version includes it, and a link to the key's previous entry. A
- * slot has 32 bits of the key's hash above the offset of its latest entry. Entries are only
- * appended, and a slot changes with one aligned store, so a reader sees no partial change.
+ * slot has a <em>tag</em>, 16 bits of the key's hash, above the offset of its latest entry. Entries
+ * are only appended, and a slot changes with one aligned store, so a reader sees no partial change.
+ *
+ * <p>The buffer can be a file whose pages the disk has changed. So the header's fields and the
+ * slots are {@link CheckedWords}, and an entry has a checksum of its header and one of its row. A
+ * lookup verifies what it reads, and throws {@link DamagedMirrorException}.
  *
  * <p>For example, key 7 has entries for the seconds 12, 9 and 3. The version of second 10 skips the
  * first and reads the second, whatever the writer adds meanwhile.
@@ -26,8 +30,8 @@ public final class MirrorShard {
   static final int COMPLETE_MILLIS_OFFSET = 0;
   static final int MIN_VERSION_MILLIS_OFFSET = 8;
   static final int SLOT_COUNT_OFFSET = 16;
-  static final int MAX_ROW_BYTES_OFFSET = 20;
-  static final int IS_RETIRED_OFFSET = 24;
+  static final int MAX_ROW_BYTES_OFFSET = 24;
+  static final int IS_RETIRED_OFFSET = 32;
   static final int HEADER_BYTES = 64;
 
   // An entry, which continues with its key and its row.
@@ -35,9 +39,11 @@ public final class MirrorShard {
   static final int SECOND_OFFSET = 4;
   static final int KEY_LENGTH_OFFSET = 8;
   static final int ROW_LENGTH_OFFSET = 12;
-  static final int ENTRY_HEADER_BYTES = 16;
+  static final int HEADER_CHECKSUM_OFFSET = 16;
+  static final int ROW_CHECKSUM_OFFSET = 20;
+  static final int ENTRY_HEADER_BYTES = 24;
 
-  private static final long TYPICAL_ENTRY_BYTES = 40;
+  private static final long TYPICAL_ENTRY_BYTES = 48;
 
   /** The row length of a deletion. */
   static final int DELETED = -1;
@@ -51,7 +57,7 @@ public final class MirrorShard {
   /** {@code content} has a complete header. */
   public MirrorShard(ByteBuffer content) {
     buffer = content.duplicate().order(ByteOrder.LITTLE_ENDIAN);
-    slotCount = buffer.getInt(SLOT_COUNT_OFFSET);
+    slotCount = (int) CheckedWords.getValue(buffer, SLOT_COUNT_OFFSET);
   }
 
   /** {@code key} is a slice of {@code bytes}. */
@@ -63,6 +69,53 @@ public final class MirrorShard {
     return (int) hash & (COUNT - 1);
   }
 
+  private static short getTag(long hash) {
+    return (short) (hash >>> 16);
+  }
+
+  static long createSlotValue(long hash, int entry) {
+    return ((long) getTag(hash) << 32) | entry;
+  }
+
+  /** {@code row} is a slice of {@code bytes}. */
+  static int computeRowChecksum(byte[] bytes, long row) {
+    return (int) computeHash(bytes, row);
+  }
+
+  int computeHeaderChecksum(int entry) {
+    long hash = Bytes.mixBits(buffer.getLong(entry + PREVIOUS_OFFSET) + entry);
+    return (int) Bytes.mixBits(hash ^ buffer.getLong(entry + KEY_LENGTH_OFFSET));
+  }
+
+  /** Returns {@code entry}, which may be {@link #NONE}. Its header can be trusted afterwards. */
+  private int verifyEntry(int entry) {
+    if (entry != NONE
+        && computeHeaderChecksum(entry) != buffer.getInt(entry + HEADER_CHECKSUM_OFFSET)) {
+      throw new DamagedMirrorException("entry", entry);
+    }
+    return entry;
+  }
+
+  /** Returns the latest entry of {@code slot}, or {@link #NONE}. */
+  int getLatestEntry(int slot) {
+    int entry = (int) CheckedWords.getValue(buffer, slot);
+    VarHandle.acquireFence();
+    return verifyEntry(entry);
+  }
+
+  /** Returns the hash of the key of an occupied {@code slot}, and verifies the key by its tag. */
+  long computeKeyHash(int slot) {
+    int entry = getLatestEntry(slot);
+    int length = getKeyLength(entry);
+    byte[] key = new byte[length + Long.BYTES];
+    buffer.get(entry + ENTRY_HEADER_BYTES, key, 0, length);
+    long hash = computeHash(key, ByteArena.createSlice(0, length));
+    if (getTag(hash) != CheckedWords.getValue(buffer, slot) >> 32) {
+      throw new DamagedMirrorException("key", entry);
+    }
+    return hash;
+  }
+
   /** Returns whether it has been replaced or deleted, so that it gets no later version. */
   public boolean isRetired() {
     return buffer.getInt(IS_RETIRED_OFFSET) != 0;
@@ -70,19 +123,18 @@ public final class MirrorShard {
 
   /** Returns whether it has the version. If so, it keeps it for the life of its buffer. */
   boolean hasVersion(long versionMillis) {
-    boolean isComplete = versionMillis <= buffer.getLong(COMPLETE_MILLIS_OFFSET);
+    boolean isComplete = versionMillis <= CheckedWords.getValue(buffer, COMPLETE_MILLIS_OFFSET);
     VarHandle.acquireFence();
-    return isComplete && versionMillis >= buffer.getLong(MIN_VERSION_MILLIS_OFFSET);
+    return isComplete && versionMillis >= CheckedWords.getValue(buffer, MIN_VERSION_MILLIS_OFFSET);
   }
 
   int getMaxRowBytes() {
-    return buffer.getInt(MAX_ROW_BYTES_OFFSET);
+    return (int) CheckedWords.getValue(buffer, MAX_ROW_BYTES_OFFSET);
   }
 
-  /** Returns the offset of the first slot that a key with these upper bits of its hash can have. */
-  int getFirstSlot(int hashBits) {
-    return HEADER_BYTES
-        + Long.BYTES * (int) ((Integer.toUnsignedLong(hashBits) * slotCount) >>> 32);
+  /** Returns the offset of the first slot that a key with {@code hash} can have. */
+  int getFirstSlot(long hash) {
+    return HEADER_BYTES + Long.BYTES * (int) (((hash >>> 32) * slotCount) >>> 32);
   }
 
   int getNextSlot(int slot) {
@@ -95,12 +147,11 @@ public final class MirrorShard {
 
   /** Returns the offset of the entry that the key probably has. It is only a hint. */
   int loadFirstSlots(long hash) {
-    int hashBits = (int) (hash >>> 32);
-    int slot = getFirstSlot(hashBits);
+    int slot = getFirstSlot(hash);
     long first = buffer.getLong(slot);
     long second = buffer.getLong(slot + Long.BYTES);
     // A branch would be mispredicted, and discard the accesses for the next keys.
-    long isSecond = (((second ^ hash) >>> 32) - 1) >> 63;
+    long isSecond = ((((second >>> 32) ^ getTag(hash)) & 0xFFFF) - 1) >> 63;
     return (int) ((first & ~isSecond) | (second & isSecond));
   }
 
@@ -113,15 +164,18 @@ public final class MirrorShard {
 
   /** Returns the offset of the key's slot or, complemented, that of the empty slot for it. */
   int findSlot(byte[] bytes, long key, long hash) {
-    int hashBits = (int) (hash >>> 32);
-    for (int slot = getFirstSlot(hashBits); ; slot = getNextSlot(slot)) {
-      long value = buffer.getLong(slot);
+    for (int slot = getFirstSlot(hash); ; slot = getNextSlot(slot)) {
+      long value = CheckedWords.getValue(buffer, slot);
       VarHandle.acquireFence();
       if (value == NONE) {
         return ~slot;
       }
-      if ((int) (value >>> 32) == hashBits && hasKey((int) value, bytes, key)) {
-        return slot;
+      if (value >> 32 == getTag(hash)) {
+        if (hasKey(verifyEntry((int) value), bytes, key)) {
+          return slot;
+        }
+        // Tells another key with this tag from a damaged one.
+        var _ = computeKeyHash(slot);
       }
     }
   }
@@ -143,8 +197,7 @@ public final class MirrorShard {
 
   /** Returns the latest entry of {@code slot} up to {@code second}, or {@link #NONE}. */
   int findEntry(int slot, long second) {
-    int entry = (int) buffer.getLong(slot);
-    VarHandle.acquireFence();
+    int entry = getLatestEntry(slot);
     while (entry != NONE && getSecond(entry) > second) {
       entry = getPrevious(entry);
     }
@@ -165,12 +218,16 @@ public final class MirrorShard {
     for (int index = 0; index < length; index += Long.BYTES) {
       Bytes.setWord(target, offset + index, buffer.getLong(rowStart + index));
     }
+    long row = ByteArena.createSlice(offset, length);
+    if (computeRowChecksum(target, row) != buffer.getInt(entry + ROW_CHECKSUM_OFFSET)) {
+      throw new DamagedMirrorException("row", entry);
+    }
     output.setSize(offset + length);
-    return ByteArena.createSlice(offset, length);
+    return row;
   }
 
   int getPrevious(int entry) {
-    return buffer.getInt(entry + PREVIOUS_OFFSET);
+    return verifyEntry(buffer.getInt(entry + PREVIOUS_OFFSET));
   }
 
   long getSecond(int entry) {

@@ -1,6 +1,7 @@
 package dev.spillway.engine.mirror;
 
 import dev.spillway.engine.vector.ByteArena;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one mirror after exactly the changes that arrived before a whole second. */
@@ -9,23 +10,42 @@ public final class MirrorVersion {
 
   private final MirrorShard[] shards;
   private final long second;
+  private final int maxRowBytes;
   private final Runnable releaseShards;
+  private final Consumer<DamagedMirrorException> damageListener;
 
-  private MirrorVersion(MirrorShard[] shards, long second, Runnable releaseShards) {
+  private MirrorVersion(
+      MirrorShard[] shards,
+      long second,
+      int maxRowBytes,
+      Runnable releaseShards,
+      Consumer<DamagedMirrorException> damageListener) {
     this.shards = shards;
     this.second = second;
+    this.maxRowBytes = maxRowBytes;
     this.releaseShards = releaseShards;
+    this.damageListener = damageListener;
   }
 
-  /** Returns null unless all {@code shards} have the version. Then it releases nothing. */
+  /**
+   * Returns null unless all {@code shards} have the version. Then it releases nothing.
+   *
+   * @param damageListener receives each exception of {@link #copyRows} before it is thrown
+   */
   public static @Nullable MirrorVersion tryOpen(
-      MirrorShard[] shards, long versionMillis, Runnable releaseShards) {
+      MirrorShard[] shards,
+      long versionMillis,
+      Runnable releaseShards,
+      Consumer<DamagedMirrorException> damageListener) {
+    int maxRowBytes = 0;
     for (MirrorShard shard : shards) {
       if (!shard.hasVersion(versionMillis)) {
         return null;
       }
+      maxRowBytes = Math.max(maxRowBytes, shard.getMaxRowBytes());
     }
-    return new MirrorVersion(shards, getSecond(versionMillis), releaseShards);
+    return new MirrorVersion(
+        shards, getSecond(versionMillis), maxRowBytes, releaseShards, damageListener);
   }
 
   static long getSecond(long versionMillis) {
@@ -39,20 +59,33 @@ public final class MirrorVersion {
 
   /** Returns a bound of the length of each {@link PackedRow}. */
   public int getMaxRowBytes() {
-    int maxRowBytes = 0;
-    for (MirrorShard shard : shards) {
-      maxRowBytes = Math.max(maxRowBytes, shard.getMaxRowBytes());
-    }
     return maxRowBytes;
   }
 
   /**
    * Appends the {@link PackedRow} of each key of {@code batch} to {@code output}.
    *
-   * <p>A key that is not in the CPU's cache costs two dependent memory accesses. The first two
-   * loops make those for many keys at the same time; see journal/keyed-tables.md.
+   * @throws DamagedMirrorException if a result would depend on damaged bytes
    */
   public void copyRows(KeyBatch batch, ByteArena output) {
+    DamagedMirrorException damage;
+    try {
+      lookUpKeys(batch, output);
+      return;
+    } catch (DamagedMirrorException e) {
+      damage = e;
+    } catch (IndexOutOfBoundsException | InternalError e) {
+      damage = new DamagedMirrorException(e);
+    }
+    damageListener.accept(damage);
+    throw damage;
+  }
+
+  /**
+   * A key that is not in the CPU's cache costs two dependent memory accesses. The first two loops
+   * make those for many keys at the same time; see journal/keyed-tables.md.
+   */
+  private void lookUpKeys(KeyBatch batch, ByteArena output) {
     long[] hashes = batch.hashes;
     long[] rows = batch.rows;
     int count = batch.getKeyCount();

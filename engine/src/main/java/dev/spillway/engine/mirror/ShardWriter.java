@@ -56,7 +56,11 @@ final class ShardWriter {
     }
     long byteCount = Math.min(MAX_BUFFER_BYTES, fixedBytes + (long) (entryBytes * growthFactor));
     ByteBuffer buffer = store.createShard(name, shardIndex, (int) byteCount);
-    buffer.order(ByteOrder.LITTLE_ENDIAN).putInt(MirrorShard.SLOT_COUNT_OFFSET, (int) slotCount);
+    buffer.order(ByteOrder.LITTLE_ENDIAN);
+    CheckedWords.putValue(buffer, MirrorShard.SLOT_COUNT_OFFSET, slotCount);
+    for (int index = 0; index < slotCount; index++) {
+      CheckedWords.putValue(buffer, MirrorShard.HEADER_BYTES + Long.BYTES * index, NONE);
+    }
     return new MirrorShard(buffer);
   }
 
@@ -69,10 +73,10 @@ final class ShardWriter {
   void setVersions(long minMillis, long maxMillis) {
     minVersionMillis = minMillis;
     completeMillis = maxMillis;
-    shard.buffer.putInt(MirrorShard.MAX_ROW_BYTES_OFFSET, maxRowBytes);
-    shard.buffer.putLong(MirrorShard.MIN_VERSION_MILLIS_OFFSET, minMillis);
+    CheckedWords.putValue(shard.buffer, MirrorShard.MAX_ROW_BYTES_OFFSET, maxRowBytes);
+    CheckedWords.putValue(shard.buffer, MirrorShard.MIN_VERSION_MILLIS_OFFSET, minMillis);
     VarHandle.releaseFence();
-    shard.buffer.putLong(MirrorShard.COMPLETE_MILLIS_OFFSET, maxMillis);
+    CheckedWords.putValue(shard.buffer, MirrorShard.COMPLETE_MILLIS_OFFSET, maxMillis);
   }
 
   /**
@@ -97,8 +101,11 @@ final class ShardWriter {
     buffer.putInt(entry + MirrorShard.SECOND_OFFSET, (int) second);
     buffer.putInt(entry + MirrorShard.KEY_LENGTH_OFFSET, keyLength);
     buffer.putInt(entry + MirrorShard.ROW_LENGTH_OFFSET, row < 0 ? DELETED : rowLength);
+    buffer.putInt(entry + MirrorShard.HEADER_CHECKSUM_OFFSET, shard.computeHeaderChecksum(entry));
     buffer.put(entry + ENTRY_HEADER_BYTES, bytes, ByteArena.getOffset(key), keyLength);
-    if (rowLength > 0) {
+    if (row >= 0) {
+      buffer.putInt(
+          entry + MirrorShard.ROW_CHECKSUM_OFFSET, MirrorShard.computeRowChecksum(bytes, row));
       buffer.put(
           entry + ENTRY_HEADER_BYTES + keyLength, bytes, ByteArena.getOffset(row), rowLength);
     }
@@ -106,7 +113,8 @@ final class ShardWriter {
     keyCount += slot < 0 ? 1 : 0;
     maxRowBytes = Math.max(maxRowBytes, rowLength);
     VarHandle.releaseFence();
-    buffer.putLong(slot < 0 ? ~slot : slot, ((hash >>> 32) << 32) | entry);
+    CheckedWords.putValue(
+        buffer, slot < 0 ? ~slot : slot, MirrorShard.createSlotValue(hash, entry));
   }
 
   private void replaceBuffer(int addedBytes) throws IOException {
@@ -114,7 +122,7 @@ final class ShardWriter {
     long neededKeyCount = 1;
     long neededBytes = addedBytes;
     for (int slot = MirrorShard.HEADER_BYTES; slot < old.getEntryStart(); slot += Long.BYTES) {
-      int latest = findNeededEntry(old, (int) old.buffer.getLong(slot));
+      int latest = findNeededEntry(old, old.getLatestEntry(slot));
       neededKeyCount += latest == NONE ? 0 : 1;
       for (int entry = latest; entry != NONE; entry = findNeededPrevious(old, entry)) {
         neededBytes += old.getEntryBytes(entry);
@@ -125,22 +133,23 @@ final class ShardWriter {
     keyCount = 0;
     maxRowBytes = 0;
     for (int slot = MirrorShard.HEADER_BYTES; slot < old.getEntryStart(); slot += Long.BYTES) {
-      copyKey(old, old.buffer.getLong(slot));
+      copyKey(old, slot);
     }
     retireShard(old);
     publishShard();
   }
 
-  private void copyKey(MirrorShard old, long slotValue) {
-    int entry = findNeededEntry(old, (int) slotValue);
+  private void copyKey(MirrorShard old, int oldSlot) {
+    int entry = findNeededEntry(old, old.getLatestEntry(oldSlot));
     if (entry == NONE) {
       return;
     }
-    int slot = shard.getFirstSlot((int) (slotValue >>> 32));
-    while (shard.buffer.getLong(slot) != NONE) {
+    long hash = old.computeKeyHash(oldSlot);
+    int slot = shard.getFirstSlot(hash);
+    while (CheckedWords.getValue(shard.buffer, slot) != NONE) {
       slot = shard.getNextSlot(slot);
     }
-    shard.buffer.putLong(slot, ((slotValue >>> 32) << 32) | entryEnd);
+    CheckedWords.putValue(shard.buffer, slot, MirrorShard.createSlotValue(hash, entryEnd));
     keyCount++;
     while (entry != NONE) {
       int copy = entryEnd;
@@ -149,6 +158,8 @@ final class ShardWriter {
       maxRowBytes = Math.max(maxRowBytes, old.getRowLength(entry));
       entry = findNeededPrevious(old, entry);
       shard.buffer.putInt(copy + MirrorShard.PREVIOUS_OFFSET, entry == NONE ? NONE : entryEnd);
+      shard.buffer.putInt(
+          copy + MirrorShard.HEADER_CHECKSUM_OFFSET, shard.computeHeaderChecksum(copy));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.spillway.worker.table;
 
+import java.util.Objects;
+import dev.spillway.engine.mirror.DamagedMirrorException;
 import dev.spillway.engine.mirror.MirrorShard;
 import dev.spillway.engine.mirror.MirrorSource;
 import dev.spillway.engine.mirror.MirrorVersion;
@@ -49,6 +51,28 @@ public final class MappedMirrors implements MirrorSource {
 
   @Override
   public synchronized @Nullable MirrorVersion openVersion(String name, long versionMillis) {
+    try {
+      return tryOpenVersion(name, versionMillis);
+    } catch (DamagedMirrorException e) {
+      discardMirror(name, e);
+      return null;
+    } catch (IndexOutOfBoundsException | InternalError e) {
+      // The keeper cannot mark a file without a header as retired.
+      releaseAll(Objects.requireNonNull(mappingsByName.remove(name)));
+      discardMirror(name, e);
+      return null;
+    }
+  }
+
+  /** The keeper loads its mirrors again when a file is missing. */
+  private void discardMirror(String name, Throwable cause) {
+    if (MirrorFiles.getShardFile(directory, name, 0).toFile().delete()) {
+      System.err.println(
+          "The mirror " + name + " in " + directory + " is damaged, and is loaded again: " + cause);
+    }
+  }
+
+  private @Nullable MirrorVersion tryOpenVersion(String name, long versionMillis) {
     @Nullable Mapping[] current =
         mappingsByName.computeIfAbsent(name, _ -> new Mapping[MirrorShard.COUNT]);
     releaseRetired(current);
@@ -63,7 +87,9 @@ public final class MappedMirrors implements MirrorSource {
       used[index] = mapping;
       shards[index] = mapping.shard;
     }
-    MirrorVersion version = MirrorVersion.tryOpen(shards, versionMillis, () -> releaseAll(used));
+    MirrorVersion version =
+        MirrorVersion.tryOpen(
+            shards, versionMillis, () -> releaseAll(used), damage -> discardMirror(name, damage));
     for (int index = 0; version != null && index < used.length; index++) {
       used[index].referenceCount++;
     }
@@ -81,12 +107,17 @@ public final class MappedMirrors implements MirrorSource {
       // The keeper is creating or replacing the file.
       arena.close();
       return null;
+    } catch (RuntimeException | InternalError e) {
+      arena.close();
+      throw e;
     }
   }
 
-  private synchronized void releaseAll(Mapping[] used) {
-    for (Mapping mapping : used) {
-      mapping.release();
+  private synchronized void releaseAll(@Nullable Mapping[] mappings) {
+    for (Mapping mapping : mappings) {
+      if (mapping != null) {
+        mapping.release();
+      }
     }
   }
 

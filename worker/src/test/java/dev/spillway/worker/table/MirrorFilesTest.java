@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.spillway.engine.mirror.ChangeBlock;
+import dev.spillway.engine.mirror.DamagedMirrorException;
 import dev.spillway.engine.mirror.KeyBatch;
 import dev.spillway.engine.mirror.MirrorFollower;
 import dev.spillway.engine.mirror.MirrorPosition;
@@ -12,8 +13,12 @@ import dev.spillway.engine.mirror.MirrorResponse;
 import dev.spillway.engine.mirror.MirrorVersion;
 import dev.spillway.engine.vector.ByteArena;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +33,14 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MirrorFilesTest {
   private static final String NAME = "1-a";
   private static final long CLUSTER_ID = 1;
   private static final int KEY_COUNT = 8_000;
+  private static final int SMALL_KEY_COUNT = 60;
   private static final int RETAINED_VERSION_COUNT = 3;
 
   @TempDir Path cacheDirectory;
@@ -88,6 +96,88 @@ class MirrorFilesTest {
     assertThat(mirrors.openVersion(NAME, 101_000)).isNull();
     // All changes together have 7 MB.
     assertThat(measureDirectoryBytes()).isLessThan(2 << 20);
+  }
+
+  @Test
+  void noFlippedBitChangesALookup() throws IOException {
+    List<Map<String, String>> versions = applyThreeVersions();
+    int detectedCount = 0;
+    try (FileChannel file = openShardFile()) {
+      ByteBuffer content = file.map(FileChannel.MapMode.READ_WRITE, 0, file.size());
+      int usedBytes = content.capacity();
+      while (content.get(usedBytes - 1) == 0) {
+        usedBytes--;
+      }
+      for (int bit = 0; bit < Byte.SIZE * usedBytes; bit++) {
+        byte intact = content.get(bit / Byte.SIZE);
+        content.put(bit / Byte.SIZE, (byte) (intact ^ (1 << (bit % Byte.SIZE))));
+        detectedCount += isDamageDetected(versions) ? 1 : 0;
+        content.put(bit / Byte.SIZE, intact);
+      }
+    }
+    assertThat(detectedCount).isGreaterThan(1_000);
+    assertThat(isDamageDetected(versions)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "64, false", "2000, false", "0, true", "64, true", "2000, true"})
+  void zeroedOrTruncatedFileIsDetectedAndReportedToItsKeeper(int offset, boolean isTruncated)
+      throws IOException {
+    MirrorFiles files = new MirrorFiles(directory, 0);
+    follower = new MirrorFollower(files);
+    List<Map<String, String>> versions = applyThreeVersions();
+    try (FileChannel file = openShardFile()) {
+      if (isTruncated) {
+        file.truncate(offset);
+      } else {
+        file.write(ByteBuffer.allocate(4096), offset);
+      }
+    }
+    mirrors = new MappedMirrors(directory);
+
+    assertThat(isDamageDetected(versions)).isTrue();
+    assertThat(files.hasLostFile()).isTrue();
+  }
+
+  /** Returns the rows at 1000, 2000 and 3000 ms, which the reader has already mapped. */
+  private List<Map<String, String>> applyThreeVersions() throws IOException {
+    List<Map<String, String>> versions = new ArrayList<>();
+    Map<String, String> rows = new HashMap<>();
+    for (int second = 1; second <= 3; second++) {
+      Map<String, @Nullable String> changes = new HashMap<>();
+      for (int index = 0; index < SMALL_KEY_COUNT; index += second) {
+        changes.put(
+            formatKey(index), index % 5 == second ? null : "row " + index + " at " + second);
+      }
+      applyChanges(1000L * second, changes);
+      changes.forEach((key, row) -> rows.compute(key, (_, _) -> row));
+      versions.add(Map.copyOf(rows));
+    }
+    openVersion(1000).close();
+    return versions;
+  }
+
+  private FileChannel openShardFile() throws IOException {
+    Path file = MirrorFiles.getShardFile(directory, NAME, 1);
+    return FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+  }
+
+  /** Fails if a lookup returns a wrong row, or if a version that was never written is opened. */
+  private boolean isDamageDetected(List<Map<String, String>> versions) {
+    assertThat(mirrors.openVersion(NAME, 4000)).isNull();
+    for (int second = 1; second <= versions.size(); second++) {
+      MirrorVersion version = mirrors.openVersion(NAME, 1000L * second);
+      if (version == null) {
+        return true;
+      }
+      try {
+        checkRows(version, versions.get(second - 1), SMALL_KEY_COUNT);
+      } catch (DamagedMirrorException e) {
+        version.close();
+        return true;
+      }
+    }
+    return false;
   }
 
   @Test
@@ -166,7 +256,12 @@ class MirrorFilesTest {
   }
 
   private static void checkRows(MirrorVersion version, Map<String, String> expectedRows) {
-    for (int index = 0; index < KEY_COUNT; index++) {
+    checkRows(version, expectedRows, KEY_COUNT);
+  }
+
+  private static void checkRows(
+      MirrorVersion version, Map<String, String> expectedRows, int keyCount) {
+    for (int index = 0; index < keyCount; index++) {
       String key = formatKey(index);
       if (!Objects.equals(findRow(version, key), expectedRows.get(key))) {
         assertThat(findRow(version, key)).as(key).isEqualTo(expectedRows.get(key));
