@@ -212,6 +212,9 @@ final class Watchdog implements TaskClock {
         // A thread that waits for another's initializer is runnable, and uses no CPU time.
         initializerNanos += usedNanos == 0 ? CHECK_INTERVAL_NANOS : unloadedNanos;
         observedStepNanos = 0;
+        // Smaller tasks would wait for it just as long.
+        taskNanos = 0;
+        evaluation.hasRunInitializer = true;
       }
       stepCount = evaluation.getStepCount();
       // Before the first step, only built-in work tells a slow record from a cold JVM.

@@ -8,6 +8,7 @@ import dev.spillway.worker.jar.SharedProcess;
 import dev.spillway.worker.protocol.ExitCodes;
 import dev.spillway.worker.protocol.ProcessControl;
 import dev.spillway.worker.protocol.RouterMessage;
+import dev.spillway.worker.table.ExecutorMirrors;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,6 +90,7 @@ final class WorkerGroup {
 
   private synchronized void recordEndOfInput() {
     hasInputEnded = true;
+    ExecutorMirrors.detachFromParent();
     checkForEnd();
   }
 

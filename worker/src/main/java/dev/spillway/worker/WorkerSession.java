@@ -73,12 +73,18 @@ public final class WorkerSession implements ConnectionListener {
   private volatile @Nullable Evaluation evaluation;
   private boolean isFinished;
   private boolean hasCrashed;
+  private boolean hasLastEvaluationRunInitializer;
   private boolean isClosed;
 
   /** One run of user code, compared by identity. */
   static final class Evaluation {
     private final RouterMessage message;
     private final EvaluationProgress progress;
+
+    /**
+     * Whether a static initializer has delayed it, so that its duration is not that of its input.
+     */
+    volatile boolean hasRunInitializer;
 
     private Evaluation(RouterMessage message, EvaluationProgress progress) {
       this.message = message;
@@ -251,6 +257,7 @@ public final class WorkerSession implements ConnectionListener {
             : TaskLimits.MAX_ORDINARY_PARTIAL_BYTES;
     ByteBuffer partial = executor.tryExecute(ranges, TaskLimits.forPartialBytes(maxPartialBytes));
     setEvaluation(null);
+    hasLastEvaluationRunInitializer = running.hasRunInitializer;
     return partial;
   }
 
@@ -349,12 +356,14 @@ public final class WorkerSession implements ConnectionListener {
     long costNanos = clock.getCpuNanos() - startCpuNanos + taskWaitNanos;
     long endNanos = clock.getMonotonicNanos();
     TaskTimes times =
-        new TaskTimes(
-            startNanos - arrivalNanos,
-            endNanos - startNanos,
-            costNanos,
-            taskWaitNanos,
-            executor.getRereadNanos());
+        hasLastEvaluationRunInitializer
+            ? TaskTimes.createUnmeasured(endNanos - arrivalNanos)
+            : new TaskTimes(
+                startNanos - arrivalNanos,
+                endNanos - startNanos,
+                costNanos,
+                taskWaitNanos,
+                executor.getRereadNanos());
     lease.recordTask(times, endNanos);
     EvaluationProgress progress = executor.getProgress();
     long abortedStepCount =

@@ -217,10 +217,8 @@ final class ExecutorSupervisor {
       case TaskRunning(long taskId, boolean isCallSlow) -> {
         Attempt attempt = executor.getCurrentAttempt(taskId);
         executor.recordProgress(nowNanos);
-        attempt.isSlow |= isCallSlow;
-        // A worker's first call may initialize the UDF's classes.
-        if (isCallSlow && (executor.isResident || executor.hasRunTask())) {
-          attempt.task.tracker.plan.markSlow();
+        if (isCallSlow) {
+          dispatcher.recordSlowCall(executor, attempt, nowNanos);
         }
       }
       case LeaseChanged(boolean isGranted, int slowdownPercent) -> {

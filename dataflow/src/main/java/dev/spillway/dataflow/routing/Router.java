@@ -287,7 +287,7 @@ public final class Router implements JobRunner {
             pool.getReadyCount(ExecutorRole.BORROWED, nowNanos),
             plans.getPlans().stream().allMatch(dispatcher.assignments::canBorrow),
             pool.getWorkerUtilization(),
-            2 * pool.getColdCount() > readyWorkerCount,
+            2 * pool.getColdCount(nowNanos) > readyWorkerCount,
             fleet.isReshaped());
     Scaler.Target target = scaler.computeTarget(load, nowNanos);
     fleet.recordDemand(scaler.getDemandCores(), load.localCores(), nowNanos);
@@ -328,7 +328,8 @@ public final class Router implements JobRunner {
     double ownCores = 0;
     for (RemoteExecutor worker : pool.getUsableExecutors(ExecutorRole.OWNED, nowNanos)) {
       boolean isStarting = worker.isCold() && load.backlogNanos() > RoutedPlan.URGENT_BACKLOG_NANOS;
-      ownCores += isStarting ? 1 : Math.min(1, residentSlowdown / worker.getSlowdown());
+      double cores = isStarting ? 1 : Math.min(1, residentSlowdown / worker.getSlowdown());
+      ownCores += worker.isInitializing() ? 0 : cores;
     }
     double workerCores =
         Math.min(

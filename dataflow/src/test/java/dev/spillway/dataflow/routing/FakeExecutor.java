@@ -56,6 +56,8 @@ final class FakeExecutor implements Connection {
   int recordCountError;
   boolean isRetired;
   int taskCount;
+  @Nullable FakeLauncher launcher;
+  boolean lacksMirror;
 
   /** The tables whose UDFs it has called. */
   final Set<Integer> modelTableIds = new HashSet<>();
@@ -68,6 +70,7 @@ final class FakeExecutor implements Connection {
   private final Set<Integer> otherPlanIds = new HashSet<>();
   private final Map<Integer, TablePlan> plansById = new HashMap<>();
   private final Set<FunctionDefinition> calledFunctions = new HashSet<>();
+  private final Set<FunctionDefinition> initializedFunctions = new HashSet<>();
   private @Nullable RunTask runningTask;
   private long queuedNanos;
   private int udfTaskCount;
@@ -162,6 +165,10 @@ final class FakeExecutor implements Connection {
         || request.plan().callsUdf()) {
       otherPlanIds.add(request.planId());
     }
+    if (launcher != null && launcher.lacksJar) {
+      replyAfter(0, new WorkerMessage.PlanFailed(request.planId(), false, "a full disk"));
+      return;
+    }
     boolean isWarmingUp = request.warmUpMillis() > 0;
     plansById.put(request.planId(), request.plan());
     replyAfter(
@@ -175,6 +182,10 @@ final class FakeExecutor implements Connection {
   }
 
   private void runTask(RunTask task) {
+    if (lacksMirror || (launcher != null && launcher.lacksMirror)) {
+      replyAfter(0, new WorkerMessage.TaskDeferred(task.taskId()));
+      return;
+    }
     taskCount++;
     fixture.attemptCount++;
     runningTask = task;
@@ -235,6 +246,12 @@ final class FakeExecutor implements Connection {
       callNanos = fixture.firstRecordNanos;
       cpuNanos = rereadNanos + callNanos;
     }
+    if (fixture.initializerNanos > 0
+        && udfTaskCount > fixture.filteredTaskCount
+        && initializedFunctions.addAll(listFunctions(task))) {
+      runInitializer(task, partial.toBuffer());
+      return;
+    }
     scheduleProgress(task, callNanos > 2 * REPORT_NANOS, 2 * REPORT_NANOS);
     fixture.longestTaskNanos = Math.max(fixture.longestTaskNanos, cpuNanos);
     fixture.workerCpuNanos += isResident ? 0 : cpuNanos;
@@ -247,6 +264,31 @@ final class FakeExecutor implements Connection {
             isAborted ? stepCount : 0,
             List.of(),
             isAborted ? ByteBuffer.allocate(0) : partial.toBuffer()));
+  }
+
+  private List<FunctionDefinition> listFunctions(RunTask task) {
+    return plansById.get(task.planId()).views().stream()
+        .flatMap(ViewDefinition::listFunctions)
+        .toList();
+  }
+
+  /** The watchdog aborts a task after a slow call, unless it has seen a static initializer. */
+  private void runInitializer(RunTask task, ByteBuffer partial) {
+    long nanos = fixture.initializerNanos;
+    scheduleProgress(task, true, 2 * REPORT_NANOS);
+    boolean isAborted =
+        !fixture.isInitializerStatic
+            && task.ranges().stream().mapToLong(BatchRange::recordCount).sum() > 1;
+    replyAfter(
+        nanos,
+        new WorkerMessage.TaskCompleted(
+            task.taskId(),
+            fixture.isInitializerStatic
+                ? TaskTimes.createUnmeasured(queuedNanos + nanos)
+                : new TaskTimes(queuedNanos, nanos, nanos, nanos, 0),
+            isAborted ? 1 : 0,
+            List.of(),
+            isAborted ? ByteBuffer.allocate(0) : partial));
   }
 
   private WorkerMessage createDecline(RunTask task) {

@@ -19,6 +19,8 @@ final class FakeLauncher implements WorkerLauncher {
   int coreCount = 1_000;
   int slotCount = 1_000;
   long extraDelayMillis;
+  boolean lacksMirror;
+  boolean lacksJar;
   CpuSet cpus = CpuSet.UNKNOWN;
   String zone = "";
   StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
@@ -73,7 +75,7 @@ final class FakeLauncher implements WorkerLauncher {
           (fixture.random.nextLong(200, 400) + extraDelayMillis) * Nanos.MILLISECOND,
           () -> {
             if (workerIds.contains(workerId)) {
-              fixture.connectExecutor(workerId, ExecutorRole.OWNED);
+              fixture.connectExecutor(workerId, ExecutorRole.OWNED).launcher = this;
             }
           });
     }

@@ -83,6 +83,15 @@ final class RouterFixture implements ResidentControl {
   /** The number of tasks with UDFs after which an executor hangs. */
   int maxUdfTaskCount = Integer.MAX_VALUE;
 
+  /** The duration of each executor's first call of each UDF. */
+  long initializerNanos;
+
+  /** Whether that call is known to run a static initializer, and so reports no cost. */
+  boolean isInitializerStatic;
+
+  /** The number of tasks with UDFs that an executor runs before a filter lets it make that call. */
+  int filteredTaskCount;
+
   /** The cost of decompressing a batch for a part of its records. */
   long rereadNanos;
 

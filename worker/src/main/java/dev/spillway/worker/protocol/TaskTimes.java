@@ -15,6 +15,11 @@ import dev.spillway.codec.WireWriter;
  */
 public record TaskTimes(
     long queuedNanos, long elapsedNanos, long costNanos, long waitNanos, long rereadNanos) {
+  /** Returns the times of a task whose {@code totalNanos} say nothing about its cost. */
+  public static TaskTimes createUnmeasured(long totalNanos) {
+    return new TaskTimes(totalNanos, 0, 0, 0, 0);
+  }
+
   static TaskTimes readFrom(WireReader reader) {
     TaskTimes times =
         new TaskTimes(

@@ -15,8 +15,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The mirrors of an executor process. They are those of its parent, or else its own, which it loads
- * after its first task with a join. A process without such a task does nothing here. Thread-safe.
+ * The mirrors of an executor process. They are those of its living parent, or else its own, which
+ * it loads after its first task with a join. A process without such a task does nothing here.
+ * Thread-safe.
  */
 public final class ExecutorMirrors implements MirrorSource {
   /** Names the {@link MirrorKeeper#getDirectory directory} of the parent's keeper. */
@@ -42,6 +43,13 @@ public final class ExecutorMirrors implements MirrorSource {
     return isTraining
         ? openEmptyVersion(name, versionMillis)
         : getSource(this).openVersion(name, versionMillis);
+  }
+
+  /** Makes the process load its own mirrors, because no one updates those of its parent. */
+  public static synchronized void detachFromParent() {
+    if (System.clearProperty(DIRECTORY_PROPERTY) != null) {
+      source = null;
+    }
   }
 
   private static synchronized MirrorSource getSource(ExecutorMirrors caller) {

@@ -1,6 +1,5 @@
 package dev.spillway.worker.table;
 
-import java.util.Objects;
 import dev.spillway.engine.mirror.DamagedMirrorException;
 import dev.spillway.engine.mirror.MirrorShard;
 import dev.spillway.engine.mirror.MirrorSource;
@@ -11,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

@@ -40,8 +40,14 @@ public final class Attempt {
 
   public int callId;
 
-  /** Whether a UDF call of this attempt has been reported as slow. A copy would be as slow. */
+  /** Whether a UDF call of this attempt has been reported as slow. */
   public boolean isSlow;
+
+  /**
+   * Whether that call is taken for the executor's initialization of a UDF. Another executor would
+   * then be faster, and the duration is no measurement.
+   */
+  public boolean isInitializing;
 
   /** Whether another attempt has been queued because this one is late. */
   public boolean isReplaced;

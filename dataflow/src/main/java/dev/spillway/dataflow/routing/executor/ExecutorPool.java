@@ -95,8 +95,20 @@ public final class ExecutorPool {
         .orElse(1);
   }
 
-  public long getColdCount() {
-    return executors.stream().filter(RemoteExecutor::isCold).count();
+  /** Returns the own workers that cannot run some of the input, and are not retiring. */
+  public List<RemoteExecutor> listWorkersWithoutResources() {
+    return executors.stream()
+        .filter(
+            worker ->
+                worker.role == ExecutorRole.OWNED && !worker.isRetiring && worker.lacksResources())
+        .toList();
+  }
+
+  /** Returns the number of workers that count as capacity and are still cold. */
+  public long getColdCount(long nowNanos) {
+    return getUsableExecutors(ExecutorRole.OWNED, nowNanos).stream()
+        .filter(RemoteExecutor::isCold)
+        .count();
   }
 
   /** Returns the sum of the slowdowns of the cold workers. */
@@ -130,7 +142,9 @@ public final class ExecutorPool {
   /** Ages the measurements of the recent attempts. */
   public void advance(long elapsedNanos) {
     for (RemoteExecutor executor : executors) {
-      if (executor.role == ExecutorRole.OWNED && executor.hasLease()) {
+      if (executor.role == ExecutorRole.OWNED
+          && executor.hasLease()
+          && !executor.lacksResources()) {
         recentWorkerNanos += (double) elapsedNanos;
         // A long call reports its cost only at its end.
         recentWorkerCpuNanos += executor.isBlocked() ? (double) elapsedNanos : 0;

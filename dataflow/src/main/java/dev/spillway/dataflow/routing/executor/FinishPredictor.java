@@ -64,6 +64,11 @@ final class FinishPredictor {
             / (attempt.expectedNanos + TASK_OVERHEAD_NANOS);
     slowdown +=
         (sample > slowdown ? riseWeight : fallWeight) * (Math.min(maxSlowdown, sample) - slowdown);
+    recordFinish(nowNanos);
+  }
+
+  /** Notes the arrival of a result, without learning from it. */
+  void recordFinish(long nowNanos) {
     lastFinishNanos = nowNanos - roundTrip.getNanos();
   }
 

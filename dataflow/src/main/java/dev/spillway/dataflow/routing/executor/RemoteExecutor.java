@@ -48,6 +48,7 @@ public final class RemoteExecutor {
   public final Deque<RoutedPlan> loadingPlans = new ArrayDeque<>();
 
   public final Deferrals deferrals = new Deferrals();
+  public final UdfHistory udfHistory = new UdfHistory();
 
   /** The pool whose functions it calls. It is {@link UdfPool#NONE} at first, and changes once. */
   public UdfPool udfPool = UdfPool.NONE;
@@ -150,6 +151,19 @@ public final class RemoteExecutor {
         && (current.isIsolated || current.isSlow || current.task.tracker.plan.isSlow());
   }
 
+  /** Returns whether the current task waits for the initialization of a UDF. */
+  public boolean isInitializing() {
+    return !attempts.isEmpty() && attempts.getFirst().isInitializing;
+  }
+
+  /** Notes the first slow UDF call of the current attempt. */
+  public void recordSlowCall() {
+    Attempt current = attempts.getFirst();
+    current.isSlow = true;
+    current.isInitializing = udfHistory.recordSlowCall(current, isResident);
+    attempts.forEach(attempt -> attempt.task.prefersInitializedExecutor |= current.isInitializing);
+  }
+
   public void recordProgress(long nowNanos) {
     lastProgressNanos = nowNanos;
   }
@@ -246,7 +260,22 @@ public final class RemoteExecutor {
   public boolean isStalled(long nowNanos) {
     return isLoadingPlan()
         ? getBusyNanos(nowNanos) > PLAN_STALL_NANOS
-        : getOverrunNanos(nowNanos) > STALL_NANOS || deferrals.isPersistent();
+        : getOverrunNanos(nowNanos) > STALL_NANOS || lacksResources();
+  }
+
+  /** Returns whether it answers, but its host lacks a joined table or a UDF jar that it needs. */
+  public boolean lacksResources() {
+    return deferrals.isPersistent() || (!isResident && hasFailedPlan() && hasFailedNeededPlan());
+  }
+
+  private boolean hasFailedPlan() {
+    return sentPlans.size() > readyPlans.size() && loadingPlans.isEmpty();
+  }
+
+  /** A plan that fails on the resident executors too has a stall. */
+  private boolean hasFailedNeededPlan() {
+    return sentPlans.stream()
+        .anyMatch(plan -> !isReady(plan) && plan.hasInput() && plan.getStall() == null);
   }
 
   /** Returns whether even the executor's watchdog should have answered by now. */
@@ -266,6 +295,8 @@ public final class RemoteExecutor {
     return current != null
         && current.task.tracker.isCancelled
         && current.isSlow
+        // Its successor would have to repeat the initialization.
+        && !(current.isInitializing && current.task.tracker.plan.hasInput())
         && getBusyNanos(nowNanos) > SECOND;
   }
 
@@ -301,8 +332,7 @@ public final class RemoteExecutor {
   /** Returns whether a plan failed to load so long ago that a new process should try it. */
   public boolean isPlanRetryDue(long nowNanos) {
     return role != ExecutorRole.BORROWED
-        && sentPlans.size() > readyPlans.size()
-        && loadingPlans.isEmpty()
+        && hasFailedPlan()
         && nowNanos - planFailureNanos > PLAN_RETRY_NANOS;
   }
 
@@ -334,6 +364,8 @@ public final class RemoteExecutor {
 
   public void dropPlan(RoutedPlan plan, long nowNanos) {
     readyPlans.remove(plan);
+    deferrals.removePlan(plan);
+    udfHistory.removePlan(plan);
     if (sentPlans.remove(plan)) {
       send(new RouterMessage.DropPlan(plan.id), nowNanos);
     }
@@ -365,7 +397,17 @@ public final class RemoteExecutor {
   /** Removes the running attempt. */
   public void finishAttempt(TaskCompleted result, long nowNanos) {
     Attempt attempt = attempts.removeFirst();
-    hasFinishedSlowCall |= attempt.isSlow && attempt.task.tracker.plan.callsUdf;
+    RoutedPlan plan = attempt.task.tracker.plan;
+    hasFinishedSlowCall |= attempt.isSlow && plan.callsUdf;
+    deferrals.recordResult(plan);
+    if (result.partial().hasRemaining()) {
+      udfHistory.recordResult(plan);
+    }
+    restartTimers(nowNanos);
+    if (attempt.isInitializing) {
+      predictor.recordFinish(nowNanos);
+      return;
+    }
     predictor.recordResult(
         attempt,
         result.times().elapsedNanos(),
@@ -375,12 +417,11 @@ public final class RemoteExecutor {
         MAX_SLOWDOWN_SAMPLE * (isCold() ? COLD_SLOWDOWN : 1),
         nowNanos);
     taskCpuNanos += result.times().costNanos();
-    restartTimers(nowNanos);
   }
 
   /** Removes the running attempt, which the executor has not computed. */
   public void deferAttempt(long nowNanos) {
-    deferrals.addPlan(attempts.removeFirst().task.tracker.plan, nowNanos);
+    deferrals.recordDeferral(attempts.removeFirst().task.tracker.plan, nowNanos);
     restartTimers(nowNanos);
   }
 

@@ -9,6 +9,7 @@ import dev.spillway.log.state.command.Member;
 import dev.spillway.log.state.membership.Membership;
 import dev.spillway.worker.protocol.CpuSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ public final class Launches {
   private final RouterMetrics metrics;
   private final List<Source> sources = new ArrayList<>();
   private final SequencedMap<Long, Launch> launchesByWorkerId = new LinkedHashMap<>();
+  private final Map<Long, Source> sourcesByConnectedWorkerId = new HashMap<>();
   private final HostRotation rotation = new HostRotation();
   private int lastWorkerNumber;
 
@@ -64,6 +66,7 @@ public final class Launches {
   public void removeLauncher(WorkerLauncher launcher) {
     sources.removeIf(source -> source.launcher.equals(launcher));
     launchesByWorkerId.values().removeIf(launch -> launch.source().launcher.equals(launcher));
+    sourcesByConnectedWorkerId.values().removeIf(source -> source.launcher.equals(launcher));
   }
 
   long getCoreCount() {
@@ -156,14 +159,24 @@ public final class Launches {
   boolean complete(long workerId, long nowNanos) {
     Launch launch = launchesByWorkerId.remove(workerId);
     if (launch != null) {
+      sourcesByConnectedWorkerId.put(workerId, launch.source());
       metrics.workerStartSeconds.observe(
           Nanos.toSeconds((double) (nowNanos - launch.requestNanos())));
     }
     return launch != null;
   }
 
-  /** Ends the launch of a worker that was refused or exited before it connected. */
+  /** Prefers other launchers to the one that has started the connected {@code workerId}. */
+  void penalizeLauncherOf(long workerId, long nowNanos) {
+    Source source = sourcesByConnectedWorkerId.get(workerId);
+    if (source != null) {
+      source.penaltyEndNanos = nowNanos + PENALTY_NANOS;
+    }
+  }
+
+  /** Ends the launch of a worker that was refused or has exited. */
   public void fail(long workerId, long nowNanos) {
+    sourcesByConnectedWorkerId.remove(workerId);
     Launch launch = launchesByWorkerId.remove(workerId);
     if (launch != null) {
       metrics.failedLaunches.inc();
@@ -195,6 +208,7 @@ public final class Launches {
 
   /** Asks every launcher, because a worker taken over from another node has no known origin. */
   public void killWorker(long workerId) {
+    sourcesByConnectedWorkerId.remove(workerId);
     sources.forEach(source -> source.launcher.killWorker(workerId));
   }
 

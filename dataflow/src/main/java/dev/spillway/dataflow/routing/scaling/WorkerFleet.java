@@ -106,7 +106,14 @@ public final class WorkerFleet {
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
     // are replaced.
     int stalledCount = pool.getWorkerCount() - workers.size();
-    int unreplacedCount = Math.max(0, stalledCount - 1 - target / 4);
+    // Those that lack a table or a jar are all replaced if other workers have it. They may be
+    // loading it, as their replacements would, so the fleet at most doubles.
+    List<RemoteExecutor> incapableWorkers = pool.listWorkersWithoutResources();
+    long provenCount = workers.stream().filter(RemoteExecutor::hasRunTask).count();
+    int replacedCount =
+        1 + target / 4 + (provenCount > 0 ? Math.min(target, incapableWorkers.size()) : 0);
+    int unreplacedCount = Math.max(0, stalledCount - replacedCount);
+    incapableWorkers.forEach(worker -> launches.penalizeLauncherOf(worker.workerId, nowNanos));
     // When nodes return, the others exceed their smaller shares until their workers have retired.
     int launchLimit = Math.min(limit, limits.maxWorkers() - cluster.getPeerWorkerCount());
     int launchCount =
@@ -126,6 +133,10 @@ public final class WorkerFleet {
     int keptCount = Math.min(limit, hold.getHeldCount());
     launches.cancelLaunches(keptCount == 0 ? 0 : Math.max(0, limit - pool.getWorkerCount()));
     retireWorkers(workers, keptCount, nowNanos);
+    for (RemoteExecutor worker : incapableWorkers) {
+      worker.isRetiring =
+          provenCount >= Math.min(target, allowedCount) || worker.deferrals.hasStaleMirror();
+    }
   }
 
   /** On hosts without a free core, a further start only takes time from the running workers. */

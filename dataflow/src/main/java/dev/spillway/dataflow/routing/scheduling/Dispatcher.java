@@ -113,8 +113,12 @@ public final class Dispatcher {
     Attempt attempt = executor.getCurrentAttempt(result.taskId());
     Task task = attempt.task;
     long busyNanos = executor.getBusyNanos(nowNanos);
-    recordCost(executor, attempt, result);
-    pool.recordAttempt(executor, attempt, result.times(), nowNanos);
+    // The executor reports no cost if it has seen a static initializer.
+    attempt.isInitializing |= attempt.isSlow && result.times().costNanos() == 0;
+    if (!attempt.isInitializing) {
+      recordCost(executor, attempt, result);
+      pool.recordAttempt(executor, attempt, result.times(), nowNanos);
+    }
     executor.finishAttempt(result, nowNanos);
     task.runningAttemptCount--;
     if (task.isOpen() && (result.abortedStepCount() > 0 || attempt.isSlow)) {
@@ -137,6 +141,17 @@ public final class Dispatcher {
           task.recordCount, result.partial().remaining(), attempt.maxPartialBytes);
       reportIfLate(executor, task, busyNanos, nowNanos);
       task.tracker.listener.onPartial(result.partial());
+    }
+  }
+
+  /** Handles a report of a slow UDF call in the executor's current {@code attempt}. */
+  public void recordSlowCall(RemoteExecutor executor, Attempt attempt, long nowNanos) {
+    if (!attempt.isSlow) {
+      executor.recordSlowCall();
+    }
+    if (!attempt.isInitializing
+        || (executor.isResident && !selector.hasInitializedExecutor(attempt.task, nowNanos))) {
+      attempt.task.tracker.plan.markSlow();
     }
   }
 

@@ -124,6 +124,9 @@ public final class ExecutorSelector {
     RoutedPlan plan = task.tracker.plan;
     List<RemoteExecutor> candidates =
         listCandidates(plan, task.getIsolationGroup(), task.totalAttemptCount > 0, nowNanos);
+    if (task.prefersInitializedExecutor && hasInitializedExecutor(task, nowNanos)) {
+      candidates.removeIf(executor -> !executor.udfHistory.isInitialized(plan));
+    }
     candidates.removeIf(
         executor ->
             executor.isLate(nowNanos)
@@ -137,6 +140,13 @@ public final class ExecutorSelector {
       candidates.removeIf(executor -> !executor.isResident);
     }
     return candidates;
+  }
+
+  /** Returns whether an executor that has initialized the UDFs of {@code task} could repeat it. */
+  boolean hasInitializedExecutor(Task task, long nowNanos) {
+    RoutedPlan plan = task.tracker.plan;
+    return listCandidates(plan, task.getIsolationGroup(), true, nowNanos).stream()
+        .anyMatch(executor -> executor.udfHistory.isInitialized(plan));
   }
 
   private boolean hasReadyResident(RoutedPlan plan) {

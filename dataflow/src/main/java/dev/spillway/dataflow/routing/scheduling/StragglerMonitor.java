@@ -18,7 +18,8 @@ import java.util.List;
  *
  * <p>A <em>hedge</em> is made if the attempt is predicted to finish after its window's end, and a
  * copy would finish sooner. Hedges have a budget, so that they cannot overload the executors. A
- * <em>retry</em> has none, and is made if the executor has been silent for a second.
+ * <em>retry</em> has none, and is made if the executor has been silent for a second, or initializes
+ * a UDF.
  *
  * <p>For example, a window has ended, and the result of a task of 10 ms is overdue by 25 ms. It is
  * predicted to take 25 ms more. An idle worker would answer in 12 ms, so it gets a copy. See
@@ -26,6 +27,9 @@ import java.util.List;
  */
 public final class StragglerMonitor {
   private static final long RETRY_OVERRUN_NANOS = SECOND;
+
+  /** With this cost per record, each call is reported as slow, and so would be that of a copy. */
+  private static final long SLOW_CALL_NANOS = 100 * MILLISECOND;
 
   /** Hedges may add this share to the completed work. */
   private static final double BUDGET_SHARE = 0.1;
@@ -103,11 +107,14 @@ public final class StragglerMonitor {
     attempt.task.tracker.enqueueTask(attempt.task, isHedge);
   }
 
-  /** An attempt that waits behind a slow UDF call is retried at once. */
-  private static boolean isRetryDue(RemoteExecutor executor, Attempt attempt, long nowNanos) {
+  /** An attempt that waits behind a slow UDF call or for an initialization is retried at once. */
+  private boolean isRetryDue(RemoteExecutor executor, Attempt attempt, long nowNanos) {
     Attempt current = executor.attempts.getFirst();
     return executor.getOverrunNanos(nowNanos) > RETRY_OVERRUN_NANOS
-        || (current.isSlow && !attempt.equals(current));
+        || (current.isSlow && !attempt.equals(current))
+        || (attempt.isInitializing
+            && attempt.task.tracker.plan.getNanosPerRecord() < SLOW_CALL_NANOS
+            && selector.hasInitializedExecutor(attempt.task, nowNanos));
   }
 
   private boolean canHedge(Attempt attempt) {

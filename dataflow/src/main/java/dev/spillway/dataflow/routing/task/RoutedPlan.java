@@ -5,12 +5,16 @@ import static dev.spillway.dataflow.runtime.Nanos.SECOND;
 
 import dev.spillway.dataflow.runtime.Nanos;
 import dev.spillway.engine.PartialValidator;
+import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.PlanSize;
 import dev.spillway.engine.plan.TablePlan;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.command.Stall;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A plan with its measured cost and its current use on this node. */
@@ -47,6 +51,7 @@ public final class RoutedPlan {
   public final TablePlan plan;
   public final int encodedBytes;
   public final boolean callsUdf;
+  public final Set<FunctionDefinition> functions;
   public final UdfPool udfPool;
   public final PartialValidator validator;
   public final PartialSizes partialSizes = new PartialSizes();
@@ -93,6 +98,10 @@ public final class RoutedPlan {
     this.id = id;
     this.plan = plan;
     callsUdf = plan.callsUdf();
+    functions =
+        plan.views().stream()
+            .flatMap(ViewDefinition::listFunctions)
+            .collect(Collectors.toUnmodifiableSet());
     udfPool = UdfPool.forViews(plan.views());
     encodedBytes = PlanSize.measureEncoding(plan::writeTo);
     validator = new PartialValidator(plan);

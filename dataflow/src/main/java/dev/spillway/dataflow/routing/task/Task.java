@@ -40,6 +40,9 @@ public final class Task {
   /** Whether the state of a worker has failed it, which may differ on the node's host. */
   public boolean prefersResident;
 
+  /** Whether an executor has held it while it initialized a UDF, as another one might. */
+  public boolean prefersInitializedExecutor;
+
   /** How long an executor must have been ready before it gets this task. */
   public long minExecutorAgeNanos;
 
