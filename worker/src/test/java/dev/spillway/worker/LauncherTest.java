@@ -2,12 +2,14 @@ package dev.spillway.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.transport.Address;
 import dev.spillway.worker.FakeNode.Peer;
 import dev.spillway.worker.launcher.CommandPlatform;
 import dev.spillway.worker.launcher.FaultPlan;
 import dev.spillway.worker.launcher.Launcher;
 import dev.spillway.worker.launcher.LauncherConfig;
 import dev.spillway.worker.launcher.WorkerPlatform;
+import dev.spillway.worker.process.WorkerCommand;
 import dev.spillway.worker.protocol.ExecutorRole;
 import dev.spillway.worker.protocol.LauncherReport;
 import dev.spillway.worker.protocol.LauncherRequest;
@@ -18,8 +20,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,8 +32,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** A launcher with real workers against a scripted router. */
 @Timeout(60)
 class LauncherTest {
+  private static final long CLUSTER_ID = 7;
+
   @TempDir private Path directory;
   private FakeNode node;
+  private WorkerCommand command;
   private Launcher launcher;
   private WorkerPlatform platform;
 
@@ -64,7 +71,7 @@ class LauncherTest {
     Peer link = startLauncher(1, 0);
     try (FakeNode otherNode = new FakeNode()) {
       var nodes = List.of(node.address, otherNode.address);
-      link.connection.send(new LauncherRequest.Configure(1, nodes, List.of()).encode());
+      link.connection.send(new LauncherRequest.Configure(CLUSTER_ID, 1, nodes, List.of()).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
       otherNode.awaitLauncher();
       node.awaitWorker().connection.close();
@@ -78,7 +85,8 @@ class LauncherTest {
     Peer link = startLauncher(1, 0);
     try (FakeNode survivor = new FakeNode()) {
       var oldNodes = List.of(node.address, survivor.address);
-      link.connection.send(new LauncherRequest.Configure(1, oldNodes, List.of()).encode());
+      link.connection.send(
+          new LauncherRequest.Configure(CLUSTER_ID, 1, oldNodes, List.of()).encode());
       link.connection.send(new LauncherRequest.Launch(List.of(9L)).encode());
       Peer survivorLink = survivor.awaitLauncher();
       Peer oldSession = node.awaitWorker();
@@ -92,7 +100,7 @@ class LauncherTest {
                 TimeUnit.MILLISECONDS);
         var newNodes = List.of(survivor.address);
         survivorLink.connection.send(
-            new LauncherRequest.Configure(2, newNodes, List.of()).encode());
+            new LauncherRequest.Configure(CLUSTER_ID, 2, newNodes, List.of()).encode());
         assertThat(survivor.awaitWorker().receiveWorkerMessage())
             .isEqualTo(new Hello(9, ExecutorRole.OWNED));
       }
@@ -100,6 +108,69 @@ class LauncherTest {
       link.connection.send(new LauncherRequest.Launch(List.of(10L)).encode());
       assertNextEndedWorker(link, 10L, 1, 0);
     }
+  }
+
+  @Test
+  void offersNothingToANodeOfAnotherCluster() throws Exception {
+    try (FakeNode foreignNode = new FakeNode()) {
+      Peer link = startLauncher(2, 0, foreignNode.address);
+      startWorker(link, CLUSTER_ID, 1);
+      Peer foreignLink = foreignNode.awaitLauncher();
+
+      sendConfiguration(foreignLink, CLUSTER_ID + 1, foreignNode);
+      foreignLink.connection.send(new LauncherRequest.Kill(1).encode());
+      foreignLink.connection.send(new LauncherRequest.Launch(List.of(2L)).encode());
+
+      assertNextEndedWorker(foreignLink, 2L, 0, 0);
+      assertThat(receiveRunningWorkerIds(foreignLink)).isEmpty();
+      link.connection.send(new LauncherRequest.Launch(List.of(2L, 3L)).encode());
+      assertNextEndedWorker(link, 3L, 2, 0);
+    }
+  }
+
+  @Test
+  void endsItsWorkersAndReplacesItsMirrorsWhenAnotherClusterTakesOverTheSeeds() throws Exception {
+    Peer link = startLauncher(1, 0);
+    Peer worker = startWorker(link, CLUSTER_ID, 1);
+    Path mirrorDirectory = command.getMirrorKeeper().getDirectory();
+
+    link.connection.close();
+    // The only slot is free again.
+    startWorker(node.awaitLauncher(), CLUSTER_ID + 1, 2);
+
+    worker.awaitClose();
+    assertThat(command.getMirrorKeeper().getDirectory()).isNotEqualTo(mirrorDirectory);
+  }
+
+  @Test
+  void keepsItsWorkersWhenItsClusterLeavesTheFirstFeatureLevel() throws Exception {
+    Peer link = startLauncher(1, 0);
+    startWorker(link, LauncherRequest.Configure.UNKNOWN_CLUSTER_ID, 1);
+    Path mirrorDirectory = command.getMirrorKeeper().getDirectory();
+
+    sendConfiguration(link, CLUSTER_ID, node);
+    link.connection.send(new LauncherRequest.Launch(List.of(2L)).encode());
+
+    assertNextEndedWorker(link, 2L, 1, 0);
+    assertThat(command.getMirrorKeeper().getDirectory()).isEqualTo(mirrorDirectory);
+  }
+
+  private Peer startWorker(Peer link, long clusterId, long workerId) throws InterruptedException {
+    sendConfiguration(link, clusterId, node);
+    link.connection.send(new LauncherRequest.Launch(List.of(workerId)).encode());
+    return node.awaitWorker();
+  }
+
+  private static void sendConfiguration(Peer link, long clusterId, FakeNode member) {
+    link.connection.send(
+        new LauncherRequest.Configure(clusterId, 1, List.of(member.address), List.of()).encode());
+  }
+
+  private static Set<Long> receiveRunningWorkerIds(Peer link) throws InterruptedException {
+    ByteBuffer message = link.receive();
+    return RunningWorkers.isRunningWorkers(message)
+        ? RunningWorkers.decode(message).workerIds()
+        : receiveRunningWorkerIds(link);
   }
 
   @Test
@@ -138,12 +209,12 @@ class LauncherTest {
     assertNextEndedWorker(link, 1L, 500, 500);
   }
 
-  private Peer startLauncher(int maxWorkers, long delayMillis)
+  private Peer startLauncher(int maxWorkers, long delayMillis, Address... otherSeeds)
       throws IOException, InterruptedException {
     node = new FakeNode();
     LauncherConfig config =
         new LauncherConfig(
-            List.of(node.address),
+            Stream.concat(Stream.of(node.address), Stream.of(otherSeeds)).toList(),
             maxWorkers,
             4,
             null,
@@ -152,7 +223,8 @@ class LauncherTest {
             30_000,
             FaultPlan.NONE,
             "a");
-    launcher = new Launcher(config, FakeNode.createCommand(List.of(), directory), platform);
+    command = FakeNode.createCommand(List.of(), directory);
+    launcher = new Launcher(config, command, platform);
     launcher.start();
     return node.awaitLauncher();
   }

@@ -45,7 +45,7 @@ public final class ProtocolFuzzTest {
                         1, new TaskTimes(1, 3, 2, 1, 1), 0, List.of(1), ByteBuffer.allocate(4))
                     .encode()),
             join(
-                new LauncherRequest.Configure(1, List.of(new Address("a", 1)), List.of(plan))
+                new LauncherRequest.Configure(7, 1, List.of(new Address("a", 1)), List.of(plan))
                     .encode()),
             join(
                 new LauncherReport(

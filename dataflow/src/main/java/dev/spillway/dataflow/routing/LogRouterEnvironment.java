@@ -36,6 +36,11 @@ record LogRouterEnvironment(ReplicatedLog log) implements RouterEnvironment {
   }
 
   @Override
+  public long getClusterId() {
+    return log.getState().getClusterId();
+  }
+
+  @Override
   public Membership getMembership() {
     return log.getState().getMembership();
   }

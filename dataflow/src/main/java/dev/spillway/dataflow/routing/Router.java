@@ -255,6 +255,9 @@ public final class Router implements JobRunner {
       assignExecutors();
       launcherConfiguration =
           new LauncherRequest.Configure(
+              featureLevel > 1
+                  ? cluster.getClusterId()
+                  : LauncherRequest.Configure.UNKNOWN_CLUSTER_ID,
               membership.getEpoch(),
               membership.getLiveMembers().stream()
                   .map(node -> node.addresses().internal())

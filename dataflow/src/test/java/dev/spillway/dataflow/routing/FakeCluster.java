@@ -109,6 +109,11 @@ final class FakeCluster implements RouterEnvironment {
   }
 
   @Override
+  public long getClusterId() {
+    return 1;
+  }
+
+  @Override
   public Membership getMembership() {
     return membership;
   }

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Dials every node and starts workers on their request. After its death, its workers keep their
- * connections, but no further node accepts them.
+ * Dials every node of one cluster and starts workers on their request. After its death, its workers
+ * keep their connections, but no further node accepts them.
  */
 public final class Launcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Launcher.class);
@@ -45,6 +45,8 @@ public final class Launcher implements AutoCloseable {
           new ArrayBlockingQueue<>(1),
           Thread.ofPlatform().daemon().name("aot-trainer").factory(),
           new ThreadPoolExecutor.DiscardOldestPolicy());
+
+  private @Nullable ServedCluster cluster;
 
   /** Without a {@code platform}, workers are child processes. */
   public Launcher(LauncherConfig config, WorkerCommand command, @Nullable WorkerPlatform platform) {
@@ -75,47 +77,89 @@ public final class Launcher implements AutoCloseable {
     trainer.close();
   }
 
-  private void applyConfiguration(Address node, LauncherRequest.Configure configuration) {
-    updateLiveNodes();
-    updateLinks();
-    if (configuration.plans().isEmpty() || config.maxWorkers() == 0) {
+  private synchronized void handleLinkChange(NodeLink link) {
+    if (closed.getCount() == 0) {
       return;
     }
-    if (!workers.hasPlatform() && configuration.plans().stream().anyMatch(Projection::occursIn)) {
+    if (cluster != null) {
+      cluster.learnId(link);
+    }
+    ServedCluster selected = ServedCluster.select(cluster, linksByNode.values(), config.nodes());
+    if (selected == null) {
+      return;
+    }
+    if (!selected.equals(cluster)) {
+      serveCluster(selected);
+      return;
+    }
+    link.setServed(selected.contains(link));
+    if (link.isServed()) {
+      applyConfiguration(selected, link);
+    } else if (link.isConfigured()) {
+      LOG.warn(
+          "Node {} gets no workers, because it belongs to another cluster than {}. Remove it from cluster.seeds",
+          link.getNode(),
+          listServedNodes());
+    }
+  }
+
+  /** In this order, no node admits a worker that can read the mirrors of another cluster. */
+  private void serveCluster(ServedCluster selected) {
+    linksByNode.values().forEach(link -> link.setServed(false));
+    if (cluster != null) {
+      LOG.warn("Ending all workers, because another cluster now answers at cluster.seeds");
+      command.replaceMirrorKeeper();
+      workers.leaveCluster();
+    }
+    cluster = selected;
+    linksByNode.values().forEach(link -> link.setServed(selected.contains(link)));
+    listServedLinks().forEach(link -> applyConfiguration(selected, link));
+  }
+
+  private void applyConfiguration(ServedCluster served, NodeLink link) {
+    updateLiveNodes();
+    updateLinks();
+    List<TablePlan> plans = link.getConfiguration().plans();
+    if (plans.isEmpty() || config.maxWorkers() == 0) {
+      return;
+    }
+    if (!workers.hasPlatform() && plans.stream().anyMatch(Projection::occursIn)) {
       RemoteFeed feed =
           new RemoteFeed(
-              this::listConnectedNodes,
-              address -> command.connectAsLauncher(Address.parse(address)));
+              this::listServedNodes,
+              address -> command.connectAsLauncher(Address.parse(address)),
+              served::mayHaveId);
       command.getMirrorKeeper().start(feed, /* minFreeBytes= */ 0, LOG::warn);
     }
     // A training run may be in progress, and the next worker must not wait for it.
-    command.setPlans(configuration.plans());
-    trainer.execute(() -> buildAotCache(configuration.plans(), node));
+    command.setPlans(plans);
+    trainer.execute(() -> buildAotCache(plans, link.getNode()));
   }
 
-  private synchronized List<String> listConnectedNodes() {
-    return linksByNode.entrySet().stream()
-        .filter(link -> !link.getValue().getConfiguration().nodes().isEmpty())
-        .map(link -> link.getKey().toString())
-        .toList();
+  private List<NodeLink> listServedLinks() {
+    return linksByNode.values().stream().filter(NodeLink::isServed).toList();
+  }
+
+  private synchronized List<String> listServedNodes() {
+    return listServedLinks().stream().map(link -> link.getNode().toString()).toList();
   }
 
   /** A paused or disconnected node still names itself, so only the newest membership counts. */
   private synchronized void updateLiveNodes() {
-    linksByNode.values().stream()
+    listServedLinks().stream()
         .map(NodeLink::getConfiguration)
         .max(Comparator.comparingInt(LauncherRequest.Configure::epoch))
         .filter(newest -> !newest.nodes().isEmpty())
         .ifPresent(newest -> workers.setLiveNodes(newest.nodes()));
   }
 
-  /** Keeps a link to each configured node, and to each node that a connected node has named. */
+  /** Keeps a link to each configured node, and to each node that a served node has named. */
   private synchronized void updateLinks() {
     if (closed.getCount() == 0) {
       return;
     }
     Set<Address> nodes = new HashSet<>(config.nodes());
-    linksByNode.values().forEach(link -> nodes.addAll(link.getConfiguration().nodes()));
+    listServedLinks().forEach(link -> nodes.addAll(link.getConfiguration().nodes()));
     for (Map.Entry<Address, NodeLink> entry : Map.copyOf(linksByNode).entrySet()) {
       if (!nodes.remove(entry.getKey())) {
         linksByNode.remove(entry.getKey());
@@ -123,7 +167,7 @@ public final class Launcher implements AutoCloseable {
       }
     }
     for (Address node : nodes) {
-      NodeLink link = new NodeLink(node, command, workers, this::applyConfiguration);
+      NodeLink link = new NodeLink(node, command, workers, this::handleLinkChange);
       linksByNode.put(node, link);
       link.start();
     }

@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -36,17 +36,19 @@ final class NodeLink {
   private final Address node;
   private final WorkerCommand command;
   private final WorkerProcesses workers;
-  private final BiConsumer<Address, LauncherRequest.Configure> configurationListener;
+  private final Consumer<NodeLink> configurationListener;
   private final BlockingQueue<Long> endedWorkerIds =
       new LinkedBlockingQueue<>(MAX_UNREPORTED_COUNT);
   private final Thread receiver;
   private volatile LauncherRequest.Configure configuration = LauncherRequest.Configure.EMPTY;
+  private volatile boolean isServed;
 
+  /** {@code configurationListener} is called after each change of {@link #getConfiguration}. */
   NodeLink(
       Address node,
       WorkerCommand command,
       WorkerProcesses workers,
-      BiConsumer<Address, LauncherRequest.Configure> configurationListener) {
+      Consumer<NodeLink> configurationListener) {
     this.node = node;
     this.command = command;
     this.workers = workers;
@@ -66,6 +68,28 @@ final class NodeLink {
   /** Returns this node's latest configuration, or an empty one while it is not connected. */
   LauncherRequest.Configure getConfiguration() {
     return configuration;
+  }
+
+  Address getNode() {
+    return node;
+  }
+
+  /** Returns whether the node is connected and knows its cluster's members. */
+  boolean isConfigured() {
+    return !configuration.nodes().isEmpty();
+  }
+
+  boolean isServed() {
+    return isServed;
+  }
+
+  /** A node that is not served is offered no slot, admits no worker, and is not obeyed. */
+  void setServed(boolean value) {
+    isServed = value;
+  }
+
+  private boolean isForeign() {
+    return isConfigured() && !isServed;
   }
 
   private void dialRepeatedly() {
@@ -105,6 +129,7 @@ final class NodeLink {
       reporter.interrupt();
       keyReporter.interrupt();
       configuration = LauncherRequest.Configure.EMPTY;
+      configurationListener.accept(this);
     }
   }
 
@@ -112,8 +137,11 @@ final class NodeLink {
     switch (request) {
       case LauncherRequest.Configure received -> {
         configuration = received;
-        configurationListener.accept(node, received);
+        configurationListener.accept(this);
       }
+      case LauncherRequest.Launch(List<Long> workerIds) when isForeign() ->
+          workerIds.forEach(endedWorkerIds::offer);
+      case LauncherRequest _ when isForeign() -> {}
       case LauncherRequest.Launch(List<Long> workerIds) ->
           workerIds.forEach(id -> workers.launch(id, node, endedWorkerIds::offer));
       case LauncherRequest.Kill(long workerId) -> workers.kill(workerId, node);
@@ -127,7 +155,8 @@ final class NodeLink {
     try {
       Set<Long> workerIds = workers.awaitWorkerIds(Set.of(), 0);
       while (true) {
-        connection.send(new RunningWorkers(command.getIssuerId(), workerIds).encode());
+        connection.send(
+            new RunningWorkers(command.getIssuerId(), isServed ? workerIds : Set.of()).encode());
         workerIds = workers.awaitWorkerIds(workerIds, REPORT_INTERVAL_MILLIS);
       }
     } catch (InterruptedException e) {
@@ -143,8 +172,8 @@ final class NodeLink {
         connection.send(
             new LauncherReport(
                     command.getIssuerId(),
-                    workers.getCoreCount(),
-                    workers.getFreeSlotCount(),
+                    isForeign() ? 0 : workers.getCoreCount(),
+                    isForeign() ? 0 : workers.getFreeSlotCount(),
                     workerIds,
                     workers.getZone(),
                     workers.getStartTimeouts(),

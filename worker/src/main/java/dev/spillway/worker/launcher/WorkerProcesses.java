@@ -191,6 +191,13 @@ final class WorkerProcesses {
     }
   }
 
+  /** Kills every worker, and forgets the nodes of their cluster. */
+  synchronized void leaveCluster() {
+    List.copyOf(slotsByWorkerId.keySet()).forEach(this::end);
+    knownNodes.clear();
+    liveNodes = List.of();
+  }
+
   /** Kills every worker and waits for the exits. */
   void close() {
     List<WorkerHandle> handles;

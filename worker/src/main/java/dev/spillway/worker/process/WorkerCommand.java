@@ -74,7 +74,7 @@ public final class WorkerCommand {
 
   private final Path directory;
   private final JarCache jarCache;
-  private final MirrorKeeper mirrors;
+  private volatile MirrorKeeper mirrors;
   private final UnpackedFiles files = new UnpackedFiles();
   private final List<String> configuredJarHashes;
   private final List<String> javaOptions = new ArrayList<>();
@@ -126,6 +126,13 @@ public final class WorkerCommand {
   /** Returns the keeper of the tables that these executors join. */
   public MirrorKeeper getMirrorKeeper() {
     return mirrors;
+  }
+
+  /** Deletes the joined tables. Later executors read those of a new keeper, in a new directory. */
+  public void replaceMirrorKeeper() {
+    MirrorKeeper previous = mirrors;
+    mirrors = new MirrorKeeper(directory);
+    previous.stop();
   }
 
   /** Returns the id in the keys and tickets of these executors. */

@@ -16,8 +16,9 @@ public sealed interface LauncherRequest {
     WireReader reader = new WireReader(message);
     int tag = reader.readByte();
     return switch (tag) {
-      case Configure.TAG ->
+      case Configure.TAG, Configure.TAG_WITH_CLUSTER_ID ->
           new Configure(
+              tag == Configure.TAG ? Configure.UNKNOWN_CLUSTER_ID : reader.readLong(),
               reader.readVarInt(),
               reader.readList(Address::readFrom),
               reader.readList(TablePlan::readFrom));
@@ -37,20 +38,27 @@ public sealed interface LauncherRequest {
   /**
    * Describes the cluster, at connection and after each change.
    *
+   * @param clusterId {@link #UNKNOWN_CLUSTER_ID} at feature level 1, whose message lacks it
    * @param epoch the epoch of the membership; the highest of any node is the current one
    * @param nodes the internal addresses of the live nodes
    * @param plans the deployed plans, on which the launcher trains the AOT cache
    */
-  record Configure(int epoch, List<Address> nodes, List<TablePlan> plans)
+  record Configure(long clusterId, int epoch, List<Address> nodes, List<TablePlan> plans)
       implements LauncherRequest {
-    public static final Configure EMPTY = new Configure(0, List.of(), List.of());
+    public static final long UNKNOWN_CLUSTER_ID = 0;
+    public static final Configure EMPTY =
+        new Configure(UNKNOWN_CLUSTER_ID, 0, List.of(), List.of());
 
     private static final int TAG = 1;
+    private static final int TAG_WITH_CLUSTER_ID = 6;
 
     @Override
     public ByteBuffer encode() {
       WireWriter writer =
-          new WireWriter().writeByte(TAG).writeVarInt(epoch).writeList(nodes, Address::writeTo);
+          clusterId == UNKNOWN_CLUSTER_ID
+              ? new WireWriter().writeByte(TAG)
+              : new WireWriter().writeByte(TAG_WITH_CLUSTER_ID).writeLong(clusterId);
+      writer.writeVarInt(epoch).writeList(nodes, Address::writeTo);
       return writer.writeList(plans, TablePlan::writeTo).toBuffer();
     }
   }

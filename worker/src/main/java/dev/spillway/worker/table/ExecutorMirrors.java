@@ -63,8 +63,11 @@ public final class ExecutorMirrors implements MirrorSource {
   private Path startKeeper() {
     Path jarDirectory = Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY));
     MirrorKeeper keeper = new MirrorKeeper(jarDirectory.resolveSibling(""));
+    // Only the cluster that its launcher serves admits a worker's key.
     keeper.start(
-        new RemoteFeed(() -> nodes, connector), /* minFreeBytes= */ 0, System.err::println);
+        new RemoteFeed(() -> nodes, connector, _ -> true),
+        /* minFreeBytes= */ 0,
+        System.err::println);
     return keeper.getDirectory();
   }
 

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the {@link MirrorFollower} of a node, of a launcher or of a worker without one, on a thread
@@ -18,7 +19,7 @@ public final class MirrorKeeper {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Path directory;
-  private boolean isStarted;
+  private @Nullable Thread thread;
 
   /** Passes a request to a node. */
   public interface Feed {
@@ -38,19 +39,26 @@ public final class MirrorKeeper {
   }
 
   /**
-   * Follows {@code feed} until the process ends. Later calls have no effect.
+   * Follows {@code feed} until {@link #stop} or the end of the process. Later calls have no effect.
    *
    * @param minFreeBytes the disk space that the mirrors leave to others
    */
   public synchronized void start(Feed feed, long minFreeBytes, Consumer<String> warnings) {
-    if (!isStarted) {
-      isStarted = true;
+    if (thread == null) {
       Runtime.getRuntime()
           .addShutdownHook(new Thread(() -> MirrorFiles.deleteDirectory(directory)));
-      Thread.ofPlatform()
-          .daemon()
-          .name("mirror-keeper")
-          .start(() -> followFeed(feed, new MirrorFiles(directory, minFreeBytes), warnings));
+      thread =
+          Thread.ofPlatform()
+              .daemon()
+              .name("mirror-keeper")
+              .start(() -> followFeed(feed, new MirrorFiles(directory, minFreeBytes), warnings));
+    }
+  }
+
+  /** Ends the updates, and deletes the files in the background. */
+  public synchronized void stop() {
+    if (thread != null) {
+      thread.interrupt();
     }
   }
 
@@ -63,6 +71,9 @@ public final class MirrorKeeper {
     }
     while (true) {
       try {
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
         if (files.hasLostFile()) {
           follower.deleteMirrors();
         }
@@ -72,6 +83,8 @@ public final class MirrorKeeper {
             "Cannot store a joined table in %s, so the executors of this host run no view that joins it: %s"
                 .formatted(directory, e.getMessage()));
       } catch (InterruptedException e) {
+        follower.deleteMirrors();
+        MirrorFiles.deleteDirectory(directory);
         return;
       } catch (RuntimeException | InternalError e) {
         // An InternalError is a failed access to a mapped file.

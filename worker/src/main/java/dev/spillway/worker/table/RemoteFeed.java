@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +35,23 @@ public final class RemoteFeed implements MirrorKeeper.Feed {
   private final Supplier<List<String>> nodes;
   private final JarDownloader.Connector connector;
   private final BlockingQueue<BlockingConnection> dialedConnections = new SynchronousQueue<>();
+  private final LongPredicate isClusterAccepted;
   private int nodeIndex = ThreadLocalRandom.current().nextInt();
   private @Nullable BlockingConnection connection;
   private long lastUpdateNanos;
 
-  /** {@code nodes} returns internal addresses. */
-  public RemoteFeed(Supplier<List<String>> nodes, JarDownloader.Connector connector) {
+  /**
+   * Creates a feed without a connection.
+   *
+   * @param nodes returns internal addresses
+   * @param isClusterAccepted tests the cluster id of each response, because a node of another
+   *     cluster may have taken an address over
+   */
+  public RemoteFeed(
+      Supplier<List<String>> nodes,
+      JarDownloader.Connector connector,
+      LongPredicate isClusterAccepted) {
+    this.isClusterAccepted = isClusterAccepted;
     this.nodes = nodes;
     this.connector = connector;
   }
@@ -51,6 +63,9 @@ public final class RemoteFeed implements MirrorKeeper.Feed {
       connection = null;
       try {
         MirrorResponse response = exchangeMessages(current, request);
+        if (response.clusterId() != 0 && !isClusterAccepted.test(response.clusterId())) {
+          throw new IOException("the node belongs to cluster " + response.clusterId());
+        }
         if (!response.updates().isEmpty()
             || (response.clusterId() != 0 && response.names().isEmpty())) {
           lastUpdateNanos = System.nanoTime();

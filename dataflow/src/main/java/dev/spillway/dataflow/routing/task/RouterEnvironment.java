@@ -23,6 +23,8 @@ public interface RouterEnvironment {
 
   Catalog getCatalog();
 
+  long getClusterId();
+
   Membership getMembership();
 
   /** Returns the level that a slice gets if it begins now. */
