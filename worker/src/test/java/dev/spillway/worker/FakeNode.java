@@ -1,5 +1,6 @@
 package dev.spillway.worker;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,6 +66,10 @@ final class FakeNode implements AutoCloseable {
 
   Peer awaitWorker() throws InterruptedException {
     return take(workers);
+  }
+
+  @Nullable Peer pollWorker(long timeoutMillis) throws InterruptedException {
+    return workers.poll(timeoutMillis, MILLISECONDS);
   }
 
   Peer awaitLauncher() throws InterruptedException {

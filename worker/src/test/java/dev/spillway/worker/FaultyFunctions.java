@@ -90,6 +90,10 @@ public final class FaultyFunctions {
     if (action.equals("fail-after-shutdown-hook")) {
       failAfterShutdownHook();
     }
+    if (action.equals("await-watchdog")) {
+      // Twenty of its checks.
+      LockSupport.parkNanos(2_000_000_000L);
+    }
     if (action.startsWith("during-exit-")) {
       awaitShutdownHook();
       return perform(action.substring("during-exit-".length()));

@@ -117,19 +117,19 @@ class SharedProcessTest {
 
     awaitEndedWorkers(1L);
     assertCompletes(workers.getLast(), "a");
-    launchWorkers(3L);
-    assertThat(listProcesses()).hasSize(1);
+    assertThat(command.getSharing().getMaxWorkerCount()).isGreaterThan(1);
   }
 
   @Test
   void callsThatKeepThrowingRunInAProcessOfTheirOwn() throws Exception {
-    List<Peer> workers = launchWorkers(1L, 2L, 3L);
-    for (Peer worker : workers) {
+    List<Peer> workers = launchWorkers(1L, 2L, 3L, 4L, 5L);
+    for (Peer worker : workers.subList(1, 4)) {
       WorkerProcessTest.sendTask(worker, 1, 600_000, false, "throw");
     }
-    awaitEndedWorkers(1L, 2L, 3L);
+    awaitEndedWorkers(2L, 3L, 4L);
 
-    for (Peer worker : launchWorkers(4L, 5L)) {
+    // The second process still has room for one of them.
+    for (Peer worker : launchWorkers(6L, 7L)) {
       WorkerProcessTest.sendTask(worker, 1, 600_000, false, "throw");
       var result = (WorkerMessage.TaskCompleted) worker.receiveWorkerMessage();
       assertThat(Partials.hasDeadLetters(result.partial())).isTrue();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.Partials;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.batch.RecordBatchWriter;
+import dev.spillway.engine.mirror.MirrorRequest;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.vector.ByteArena;
@@ -196,6 +197,44 @@ class WorkerProcessTest {
     assertThat(worker.receiveWorkerMessage())
         .isInstanceOfSatisfying(
             TaskFailed.class, failure -> assertThat(failure.isStateFailure()).isTrue());
+  }
+
+  @Test
+  void reportsNoCostForATaskThatRanAStaticInitializer() throws Exception {
+    Peer worker = startReadyWorker();
+
+    sendTask(worker, 1, UNREACHABLE_TIMEOUT_MILLIS, false, "in-initializer-await-watchdog", "a");
+
+    TaskCompleted result = (TaskCompleted) worker.receiveWorkerMessage();
+    assertThat(result.times().costNanos()).isZero();
+    assertThat(result.times().elapsedNanos()).isZero();
+  }
+
+  @Test
+  void loadsItsOwnMirrorsAfterTheEndOfItsLauncher() throws Exception {
+    Peer worker = startReadyWorker();
+    String script =
+        """
+        CREATE TABLE events (command STRING, arrival AS PROCTIME());
+        CREATE TABLE owners (command STRING, name STRING, PRIMARY KEY (command) NOT ENFORCED);
+        CREATE VIEW totals AS SELECT window_start, o.name, COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(arrival), INTERVAL '1' SECOND)) AS e
+        JOIN owners FOR SYSTEM_TIME AS OF e.arrival AS o ON e.command = o.command
+        GROUP BY window_start, window_end, o.name;
+        """;
+    Catalog catalog = new SqlPlanner(getClass().getClassLoader()).apply(Catalog.EMPTY, script);
+    replacePlan(worker, catalog.getTablePlan(catalog.tables().getFirst()));
+
+    process.getOutputStream().close();
+
+    Peer follower = null;
+    for (int taskId = 1; follower == null && taskId < 10 * FakeNode.TIMEOUT_SECONDS; taskId++) {
+      sendTask(worker, taskId, UNREACHABLE_TIMEOUT_MILLIS, false, "a");
+      assertThat(worker.receiveWorkerMessage()).isEqualTo(new WorkerMessage.TaskDeferred(taskId));
+      follower = node.pollWorker(100);
+    }
+    assertThat(follower).isNotNull();
+    assertThat(MirrorRequest.isMirrorRequest(follower.receive())).isTrue();
   }
 
   @Test
