@@ -112,6 +112,7 @@ public final class Dataflow {
             (nodeId, parts) -> environment.network().send(nodeId, PeerChannel.EXCHANGE, parts),
             config.maxMessageBytes(),
             () -> log.getState().getFeatureLevels().getCommittedLevel());
+    long loadBytes = NodeMemory.getLoadBytes(config.flowControlBytes());
     tables =
         new TableReader(
             log,
@@ -119,8 +120,10 @@ public final class Dataflow {
             environment.compute().merge().getLast(),
             exchange::sendTableMessage,
             config.maxStateBytes() / ROW_CACHE_DIVISOR,
+            loadBytes,
             config.resultChunkBytes() / SMALL_ROW_CHUNK_DIVISOR);
-    mirrors = new MirrorFeed(log, environment.mainLoop(), environment.compute().mirror());
+    mirrors =
+        new MirrorFeed(log, environment.mainLoop(), environment.compute().mirror(), loadBytes);
     joinStalls = new JoinStalls(tables, mirrors);
   }
 

@@ -72,7 +72,7 @@ record EncodedState(
   }
 
   int getMaxEncodedBytes() {
-    return MAX_HEADER_BYTES + state.remaining() + eventTimes.getMaxEncodedBytes();
+    return MAX_HEADER_BYTES + state.remaining() + eventTimes.estimateEncodedBytes();
   }
 
   ByteBuffer encode() {

@@ -176,6 +176,25 @@ public final class RowChunk {
 
   /** Returns the key's row, no text if the key is deleted, or nothing if it has no change here. */
   public Optional<String> findChange(Key key) {
+    int index = findIndex(key);
+    return index < 0 ? Optional.empty() : Optional.of(decodeRow(index));
+  }
+
+  /** Returns the row of a change, or no text if that is a deletion. */
+  public String decodeRow(int index) {
+    ValueVector row = new ValueVector(DataType.STRING, new ByteArena(0), 1);
+    KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), row, 0);
+    return row.getString(0);
+  }
+
+  /** Returns an upper bound of the UTF-8 length of {@link #decodeRow}. */
+  public int getRowBytes(int index) {
+    return (index + 1 < changeOffsets.length ? changeOffsets[index + 1] : bytes.length)
+        - changeOffsets[index];
+  }
+
+  /** Returns the index of the key's change, or -1 if it has none here. */
+  public int findIndex(Key key) {
     int hash = (int) key.hash;
     for (int slot = hash & (slots.length - 1);
         slots[slot] != 0;
@@ -184,11 +203,9 @@ public final class RowChunk {
       if (((slots[slot] ^ hash) & ~INDEX_MASK) == 0
           && Arrays.equals(
               key.encoded, 0, key.getLength(), bytes, keyOffsets[index], keyOffsets[index + 1])) {
-        ValueVector row = new ValueVector(DataType.STRING, new ByteArena(0), 1);
-        KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), row, 0);
-        return Optional.of(row.getString(0));
+        return index;
       }
     }
-    return Optional.empty();
+    return -1;
   }
 }

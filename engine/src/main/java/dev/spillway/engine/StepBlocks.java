@@ -25,7 +25,52 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StepBlocks {
 
+  /** The read of a step scans the blocks before it. */
+  private static final int MAX_EXCERPT_BLOCK_COUNT = 1024;
+
   private record Block(long stepMillis, ByteBuffer groups) {}
+
+  /**
+   * A part of a chunk.
+   *
+   * @param chunk has all blocks of the steps that start from {@code startMillis} and before {@code
+   *     endMillis}
+   */
+  public record Excerpt(long startMillis, long endMillis, ByteBuffer chunk) {
+    public boolean containsStep(long stepMillis) {
+      return startMillis <= stepMillis && stepMillis < endMillis;
+    }
+  }
+
+  /** Walks the blocks of a chunk without an object for each. */
+  private static final class BlockCursor {
+    private final ByteBuffer chunk;
+    private final WireReader reader;
+    private int remainingCount;
+    long stepMillis;
+    int length;
+
+    BlockCursor(ByteBuffer chunk) {
+      this.chunk = chunk;
+      reader = new WireReader(chunk);
+      Format.STEP_BLOCKS.readVersion(reader);
+      remainingCount = reader.readCount();
+    }
+
+    boolean advance() {
+      if (remainingCount == 0) {
+        return false;
+      }
+      remainingCount--;
+      stepMillis = reader.readVarLong();
+      length = reader.readBuffer().remaining();
+      return true;
+    }
+
+    ByteBuffer getGroups() {
+      return chunk.slice(chunk.limit() - reader.remaining() - length, length);
+    }
+  }
 
   private StepBlocks() {}
 
@@ -34,28 +79,59 @@ public final class StepBlocks {
    * the view {@code viewId}.
    */
   public static List<ByteBuffer> readStep(ByteBuffer chunk, long stepMillis, int viewId) {
-    return readBlocks(chunk).stream()
-        .filter(block -> block.stepMillis == stepMillis)
-        .map(
-            block ->
-                new EncodedState(viewId, 0, 0, 0, 0, StepKeyIndex.removeStep(block.groups))
-                    .encode())
-        .toList();
+    List<ByteBuffer> groups = new ArrayList<>();
+    for (BlockCursor cursor = new BlockCursor(chunk);
+        cursor.advance() && cursor.stepMillis <= stepMillis; ) {
+      if (cursor.stepMillis == stepMillis) {
+        groups.add(
+            new EncodedState(viewId, 0, 0, 0, 0, StepKeyIndex.removeStep(cursor.getGroups()))
+                .encode());
+      }
+    }
+    return groups;
+  }
+
+  /**
+   * Returns a copy of the whole steps of {@code chunk} from {@code minStepMillis} on, as far as
+   * their groups stay within {@code maxBytes} and a limit of blocks.
+   */
+  public static Excerpt createExcerpt(ByteBuffer chunk, long minStepMillis, int maxBytes) {
+    List<Block> taken = new ArrayList<>();
+    long endMillis = Long.MAX_VALUE;
+    long byteCount = 0;
+    for (BlockCursor cursor = new BlockCursor(chunk);
+        endMillis == Long.MAX_VALUE && cursor.advance(); ) {
+      if (cursor.stepMillis >= minStepMillis) {
+        taken.add(new Block(cursor.stepMillis, cursor.getGroups()));
+        byteCount += cursor.length;
+        endMillis =
+            byteCount > maxBytes || taken.size() > MAX_EXCERPT_BLOCK_COUNT
+                ? cursor.stepMillis
+                : endMillis;
+      }
+    }
+    while (!taken.isEmpty() && taken.getLast().stepMillis >= endMillis) {
+      taken.removeLast();
+    }
+    return new Excerpt(minStepMillis, endMillis, writeBlocks(taken));
   }
 
   /** Adds the steps of {@code chunk} from {@code minStepMillis} on to a table of the collector. */
   public static void addSteps(ByteBuffer chunk, long minStepMillis, WindowMerger table) {
-    for (Block block : readBlocks(chunk)) {
-      if (block.stepMillis >= minStepMillis) {
-        table.add(table.encodeGroups(block.groups));
+    for (BlockCursor cursor = new BlockCursor(chunk); cursor.advance(); ) {
+      if (cursor.stepMillis >= minStepMillis) {
+        table.add(table.encodeGroups(cursor.getGroups()));
       }
     }
   }
 
-  private static List<Block> readBlocks(ByteBuffer chunk) {
-    WireReader reader = new WireReader(chunk);
-    Format.STEP_BLOCKS.readVersion(reader);
-    return reader.readList(input -> new Block(input.readVarLong(), input.readBuffer()));
+  private static ByteBuffer writeBlocks(List<Block> blocks) {
+    return new WireWriter()
+        .writeByte(Format.STEP_BLOCKS.getVersion())
+        .writeList(
+            blocks,
+            (block, output) -> output.writeVarLong(block.stepMillis).writeBytes(block.groups))
+        .toBuffer();
   }
 
   /** Encodes {@code ranges}, whose steps must not descend from one to the next. */
@@ -93,14 +169,11 @@ public final class StepBlocks {
       return new ResultEncoder.Piece(
           ByteBuffer.allocate(0), 0, true, 0, Optional.of(StepSummary.EMPTY));
     }
-    WireWriter writer = new WireWriter().writeByte(Format.STEP_BLOCKS.getVersion());
-    writer.writeList(
-        taken, (block, output) -> output.writeVarLong(block.stepMillis).writeBytes(block.groups));
     boolean isLast = !blocks.hasNext();
     StepSummary summary =
         new StepSummary(taken.getFirst().stepMillis, taken.getLast().stepMillis, EventTimes.NONE);
     return new ResultEncoder.Piece(
-        writer.toBuffer(), taken.size(), isLast, 0, Optional.of(summary));
+        writeBlocks(taken), taken.size(), isLast, 0, Optional.of(summary));
   }
 
   /**

@@ -67,7 +67,7 @@ public final class WindowMerger {
   private static final long CONFLICT_DIGEST = -1;
 
   /** The groups whose keys are searched together. */
-  private static final int LOOKUP_BATCH_SIZE = 1 << 15;
+  public static final int LOOKUP_BATCH_SIZE = 1 << 15;
 
   private final int outputId;
 

@@ -4,6 +4,7 @@ import dev.spillway.dataflow.admission.AdmissionLimits.TableLoad;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.dataflow.routing.JobRunner;
 import dev.spillway.dataflow.routing.RouterStatus;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
@@ -60,6 +61,7 @@ public final class AdmissionController implements Admission {
   private final LargeRowStreams largeRowStreams = new LargeRowStreams();
   private final StepBacklogs stepBacklogs;
   private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
+  private final StepLimits stepLimits = new StepLimits(Runtime.getRuntime().maxMemory());
   private final BacklogEstimate backlog = new BacklogEstimate();
 
   /** The refusals that hold until the next sample, by table id. */
@@ -104,6 +106,7 @@ public final class AdmissionController implements Admission {
         router.backlogMillisByTableId(),
         router.millisPerRecordByTableId(),
         state.getNodes()::isDecided);
+    stepLimits.update(state);
     stepBacklogs.update(
         measureStepLags(state),
         state.getTimeMillis(),
@@ -153,6 +156,7 @@ public final class AdmissionController implements Admission {
           new LostInput(log.getState())
               .findRefusal(table)
               .or(() -> limits.findOverload(load, diskQuotaBytes))
+              .or(() -> stepLimits.findRefusal(table))
               .or(() -> findLatenessRefusal(table, delayMillis))
               .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));
       sampled.ifPresent(refusal -> sampledRefusals.put(table.id(), refusal));
@@ -227,6 +231,7 @@ public final class AdmissionController implements Admission {
     WaitingViews waitingViews = log.getState().getWaitingViews();
     for (PendingInterval interval : waitingViews.listActiveIntervals()) {
       if (!waitingViews.contains(interval.outputId())
+          && !stepLimits.isWaitingForJoinedView(interval.outputId())
           && !(interval instanceof StepWindow
               && stepBacklogs.isCatchingUp(interval.outputId().definitionId()))) {
         endMillisByTableId.merge(
@@ -237,6 +242,7 @@ public final class AdmissionController implements Admission {
     for (EventSteps steps : log.getState().getWindows().getEventSteps()) {
       steps
           .findOldestCloseMillis()
+          .filter(_ -> !stepLimits.isWaitingForJoinedView(new OutputId.Rows(steps.getViewId())))
           .ifPresent(millis -> endMillisByTableId.merge(steps.getTableId(), millis, Math::min));
     }
     return endMillisByTableId;

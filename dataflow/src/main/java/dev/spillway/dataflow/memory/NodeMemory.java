@@ -10,13 +10,27 @@ import dev.spillway.transport.Scheduler;
  *     does not move that state to the disk, and large state does not move the windows there
  * @param readBudget limits the blocks and panes that are requested and have not arrived
  * @param endBudget limits the merges that encode spilled groups or large rows at once
+ * @param packBudget limits the compactions that hold their whole input, to pack it
+ * @param lookupBudget limits the keys that merges are looking up in keyed tables
  */
 public record NodeMemory(
     MemoryPool pool,
     MemoryPool statePool,
     SpillArea spillArea,
     MemoryBudget readBudget,
-    MemoryBudget endBudget) {
+    MemoryBudget endBudget,
+    MemoryBudget packBudget,
+    MemoryBudget lookupBudget) {
+  /**
+   * Each kind of work that only loads or copies stored data gets this share of the memory limit.
+   */
+  private static final int LOAD_DIVISOR = 5;
+
+  /** Returns the budget of one such kind of work. */
+  public static long getLoadBytes(long workBytes) {
+    return workBytes / LOAD_DIVISOR;
+  }
+
   /**
    * The pools spill above {@code poolBytes} and {@code stateBytes}, and each budget is a part of
    * {@code workBytes}.
@@ -28,6 +42,8 @@ public record NodeMemory(
         new MemoryPool(stateBytes, mainLoop),
         spillArea,
         new MemoryBudget(workBytes / 2),
-        new MemoryBudget(workBytes));
+        new MemoryBudget(workBytes),
+        new MemoryBudget(getLoadBytes(workBytes)),
+        new MemoryBudget(getLoadBytes(workBytes)));
   }
 }

@@ -6,6 +6,7 @@ import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.StepBlocks;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.PendingStage;
 import dev.spillway.log.state.window.StateSegment;
@@ -21,7 +22,11 @@ import org.jspecify.annotations.Nullable;
  * segments that it has read with others, it starts again.
  */
 final class CollectedInput implements MergeInput, SegmentReader.Listener {
+  /** The chunks of live input have fewer steps, and are read whole. */
+  private static final int MIN_EXCERPTED_STEP_COUNT = 16;
+
   private final NodeContext context;
+  private final StepExcerptCache excerpts;
   private final PendingStage stage;
   private final int group;
   private final ViewDefinition view;
@@ -40,7 +45,13 @@ final class CollectedInput implements MergeInput, SegmentReader.Listener {
   private boolean isReleased;
 
   CollectedInput(
-      NodeContext context, PendingStage stage, int group, MergeTable table, Runnable onProgress) {
+      NodeContext context,
+      StepExcerptCache excerpts,
+      PendingStage stage,
+      int group,
+      MergeTable table,
+      Runnable onProgress) {
+    this.excerpts = excerpts;
     this.context = context;
     this.stage = stage;
     this.group = group;
@@ -65,14 +76,11 @@ final class CollectedInput implements MergeInput, SegmentReader.Listener {
   }
 
   private void readNextSegments(EventSteps steps) {
-    List<StateSegment> segments =
-        steps
-            .findLog(stepMillis)
-            .map(log -> log.listSegments(stepMillis, positionMillis))
-            .orElse(null);
-    if (segments == null) {
+    CollectedLog log = steps.findLog(stepMillis).orElse(null);
+    if (log == null) {
       return;
     }
+    List<StateSegment> segments = log.listSegments(stepMillis, positionMillis);
     if (segments.isEmpty()) {
       isFinished = stage.getInterval().isClosed(context.getState().getTimeMillis());
       if (isFinished) {
@@ -88,6 +96,12 @@ final class CollectedInput implements MergeInput, SegmentReader.Listener {
               .filter(segment -> !segment.keyGroups().equals(stage.getKeyGroups()))
               .map(StateSegment::startMillis)
               .collect(Collectors.toSet());
+      long minSpanMillis = MIN_EXCERPTED_STEP_COUNT * view.window().stepMillis();
+      Set<Long> excerptedIds =
+          segments.stream()
+              .flatMap(StateSegment::streamChunkIds)
+              .filter(id -> log.getStepSpanMillis(id) >= minSpanMillis)
+              .collect(Collectors.toSet());
       reader =
           new SegmentReader(
               context,
@@ -95,7 +109,11 @@ final class CollectedInput implements MergeInput, SegmentReader.Listener {
               segments,
               stage.getKeyGroups().getRange(group),
               table.getWork(),
-              this);
+              this,
+              id ->
+                  excerptedIds.contains(id)
+                      ? excerpts.readStep(id, stepMillis, steps.getNextStepMillis())
+                      : context.log().readChunk(id));
       reader.resume();
     }
   }

@@ -1,6 +1,7 @@
 package dev.spillway.dataflow.merge;
 
 import dev.spillway.dataflow.exchange.MergeTarget;
+import dev.spillway.dataflow.memory.MemoryBudget;
 import dev.spillway.dataflow.running.PaneBlock;
 import dev.spillway.dataflow.running.SegmentReader;
 import dev.spillway.dataflow.running.StateRegistry;
@@ -33,6 +34,10 @@ final class CompactionTask implements SegmentReader.Listener {
   /** The blocks to pack. Used by the table's work only. */
   private final Deque<PaneBlock> blocks = new ArrayDeque<>();
 
+  /** The memory of {@link #blocks}. A merge's table is in the pool instead. */
+  private final MemoryBudget.Reservation packMemory;
+
+  private boolean isStarted;
   private int chunkCount;
   private boolean isRead;
 
@@ -56,6 +61,23 @@ final class CompactionTask implements SegmentReader.Listener {
             stage.getKeyGroups().getRange(target.group()),
             table.getWork(),
             this);
+    long inputBytes =
+        compaction.getInputs().stream()
+            .flatMap(input -> input.chunksByGroup().get(target.group()).stream())
+            .mapToLong(StateSegment.Chunk::length)
+            .sum();
+    packMemory =
+        context.memory().packBudget().createReservation(target.outputId().encode(), inputBytes);
+    if (compaction.getKind() == Compaction.Kind.PACK) {
+      packMemory.start(this::start);
+    } else {
+      start();
+    }
+  }
+
+  private void start() {
+    isStarted = true;
+    resume();
   }
 
   /** Returns whether it may have staged a chunk, so that this node could not start again. */
@@ -64,12 +86,15 @@ final class CompactionTask implements SegmentReader.Listener {
   }
 
   void resume() {
-    reader.resume();
+    if (isStarted) {
+      reader.resume();
+    }
   }
 
   void close() {
     reader.cancel();
     table.close();
+    packMemory.release();
   }
 
   @Override
@@ -97,7 +122,7 @@ final class CompactionTask implements SegmentReader.Listener {
     if (isRead && compaction.getKind() == Compaction.Kind.PACK) {
       sender.send(
           new ResultSender.Result(
-              target, stage, table.getWork(), false, 0, this::packChunk, () -> {}));
+              target, stage, table.getWork(), false, 0, this::packChunk, packMemory::release));
     } else if (isRead) {
       table.finish((Stage.Committing) stage.getDefinition(), 1, sender, () -> {});
     }

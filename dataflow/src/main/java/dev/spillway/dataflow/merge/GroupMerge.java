@@ -86,7 +86,8 @@ final class GroupMerge {
       Exchange exchange,
       ResultSender resultSender,
       MergeHistory history,
-      StateRegistry states) {}
+      StateRegistry states,
+      StepExcerptCache stepExcerpts) {}
 
   /** What the table holds and lacks. It is replaced when the table is discarded. */
   private final class Input implements PaneReader.Listener {
@@ -114,7 +115,12 @@ final class GroupMerge {
                 });
         case StageInput.Collected() ->
             new CollectedInput(
-                context, stage, target.group(), table, GroupMerge.this::finishIfCovered);
+                context,
+                dependencies.stepExcerpts,
+                stage,
+                target.group(),
+                table,
+                GroupMerge.this::finishIfCovered);
         case StageInput.Segments() ->
             throw new IllegalArgumentException("only a Compactor merges " + target);
         case StageInput.Upstream(int index) ->

@@ -15,6 +15,7 @@ import dev.spillway.dataflow.runtime.ComputeThreads;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.stage.Stage;
+import dev.spillway.log.state.ReaderBackpressure;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.PendingInterval;
 import dev.spillway.log.state.window.PendingStage;
@@ -109,7 +110,8 @@ public final class MergeCoordinator {
             exchange,
             new ResultSender(context, resultChunkBytes),
             history,
-            states);
+            states,
+            new StepExcerptCache(context));
     owners = new OwnerMonitor(context, exchange);
     lateWindows = new LateWindowLog(context);
   }
@@ -169,6 +171,16 @@ public final class MergeCoordinator {
     Set<PendingInterval> previousDeferred = deferredIntervals;
     deferredIntervals = new HashSet<>();
     List<PendingInterval> intervals = context.getState().getWaitingViews().listActiveIntervals();
+    Set<OutputId> pausedIds =
+        ReaderBackpressure.findPausedViews(context.getState().getWindows()).keySet();
+    if (!pausedIds.isEmpty()) {
+      intervals =
+          intervals.stream()
+              .filter(
+                  interval ->
+                      previous.containsKey(interval) || !pausedIds.contains(interval.outputId()))
+              .toList();
+    }
     currentIntervals = selectCurrentIntervals(intervals);
     for (PendingInterval interval : intervals) {
       if (!previous.containsKey(interval)
@@ -273,6 +285,7 @@ public final class MergeCoordinator {
    */
   public void runMaintenance() {
     merges.removeIf(GroupMerge::hasLostOutput);
+    dependencies.stepExcerpts().removeDeletedChunks();
     dependencies.resultSender().updateQuota(this::isDropped);
   }
 

@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.merge;
 
+import dev.spillway.dataflow.memory.MemoryBudget;
 import dev.spillway.dataflow.memory.SpillFile;
 import dev.spillway.dataflow.runtime.ComputeQueue;
 import dev.spillway.dataflow.runtime.NodeContext;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * another, and one batch of keys at a time. The version follows from the window's end alone, so
  * each node and each retry loads the same rows. Main loop only.
  *
- * <p>Rows above a share of the memory pool move to a temporary file. If the disk has no space, the
- * batch is read again later, so the window waits and never lacks a row.
+ * <p>A lookup reserves the memory of its keys first, so a backlog of windows runs a few at a time.
+ * Rows above a share of the memory pool, or in a full pool, move to a temporary file. If the disk
+ * has no space, the batch is read again later, so the window waits and never lacks a row.
  */
 final class MergeJoins {
   private static final int POOL_DIVISOR = 8;
@@ -36,6 +39,15 @@ final class MergeJoins {
   /** The chunks of more keys could displace each other from the cache. */
   private static final int MAX_PREFETCHED_KEY_CHARACTERS = 16 << 10;
 
+  /** The objects of a key that is searched, without its text. */
+  private static final int KEY_OVERHEAD_BYTES = 200;
+
+  /** The lookups of a top-k are this small, and never wait behind those of other views. */
+  private static final int MAX_UNRESERVED_BYTES = 256 << 10;
+
+  /** The joined rows are reported to the pool in steps of this size, and fewer are not spilled. */
+  private static final int REPORT_STEP_BYTES = 1 << 20;
+
   private final NodeContext context;
   private final PendingInterval interval;
   private final ComputeQueue.Sequence work;
@@ -44,10 +56,14 @@ final class MergeJoins {
   private final Supplier<WindowMerger> merger;
   private final long maxMemoryBytes;
   private TableReader.@Nullable Read running;
+  private MemoryBudget.@Nullable Reservation keyMemory;
   private boolean isCancelled;
 
   /** Used by {@link #work} only. */
   private @Nullable SpillFile file;
+
+  /** The size of the joined rows in memory at their last report. Used by {@link #work} only. */
+  private long reportedBytes;
 
   /** Whether rows of the current batch were dropped, because the disk has no space. */
   private volatile boolean hasOverflowed;
@@ -75,18 +91,42 @@ final class MergeJoins {
     return remaining.isEmpty();
   }
 
-  /** Runs {@code onLoaded} on the main loop once the merger has all rows. */
-  void loadRows(long windowStartMillis, Runnable onLoaded) {
+  /**
+   * Runs {@code onLoaded} on the main loop once the merger has all rows.
+   *
+   * @param keyCount the groups of the merger, or of its largest run
+   */
+  void loadRows(long windowStartMillis, LongSupplier keyCount, Runnable onLoaded) {
     if (remaining.isEmpty()) {
       onLoaded.run();
       return;
     }
     Lookup lookup = remaining.removeFirst();
     long endMillis = interval.endMillis();
-    readBatches(
-        lookup.tableId(),
-        () -> merger.get().readLookupKeys(lookup, windowStartMillis, endMillis),
-        () -> loadRows(windowStartMillis, onLoaded));
+    Runnable read =
+        () ->
+            readBatches(
+                lookup.tableId(),
+                () -> merger.get().readLookupKeys(lookup, windowStartMillis, endMillis),
+                () -> {
+                  releaseKeyMemory();
+                  loadRows(windowStartMillis, keyCount, onLoaded);
+                });
+    long byteCount =
+        KEY_OVERHEAD_BYTES * Math.min(keyCount.getAsLong(), WindowMerger.LOOKUP_BATCH_SIZE)
+            + spill.getAccount().getMemoryBytes();
+    if (byteCount <= MAX_UNRESERVED_BYTES) {
+      read.run();
+    } else {
+      keyMemory = context.memory().lookupBudget().createReservation(lookup.tableId(), byteCount);
+      keyMemory.start(read);
+    }
+  }
+
+  private void releaseKeyMemory() {
+    if (keyMemory != null) {
+      keyMemory.release();
+    }
   }
 
   /** Each step on {@link #work} can wait for a core, so a single batch takes only one. */
@@ -154,7 +194,16 @@ final class MergeJoins {
 
   private void addRow(int tableId, String key, String row) {
     JoinedRows rows = merger.get().getJoinedRows();
-    if (!hasOverflowed && rows.getMemoryBytes() > maxMemoryBytes) {
+    boolean isReportDue = Math.abs(rows.getMemoryBytes() - reportedBytes) >= REPORT_STEP_BYTES;
+    if (isReportDue) {
+      reportedBytes = rows.getMemoryBytes();
+      spill.getAccount().setMemoryBytes(merger.get().getMemoryBytes());
+    }
+    boolean isPoolFull =
+        isReportDue
+            && reportedBytes >= REPORT_STEP_BYTES
+            && !context.memory().pool().hasSpace(interval.getWindow().tableId(), 0);
+    if (!hasOverflowed && (isPoolFull || rows.getMemoryBytes() > maxMemoryBytes)) {
       SpillFile target = file == null ? spill.createFile() : file;
       file = target;
       hasOverflowed = !target.tryWrite(() -> rows.spillRows(target.createStore(BLOCK_BYTES)));
@@ -166,6 +215,7 @@ final class MergeJoins {
 
   void cancel() {
     isCancelled = true;
+    releaseKeyMemory();
     if (running != null) {
       running.cancel();
     }

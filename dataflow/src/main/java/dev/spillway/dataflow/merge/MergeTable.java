@@ -307,7 +307,7 @@ final class MergeTable {
         () -> {
           // The wait for a table's version must not hold up the ends of other merges.
           spill.releaseReservation();
-          joins.loadRows(windowStartMillis, onJoined);
+          joins.loadRows(windowStartMillis, this::getKeyCount, onJoined);
         });
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * Reads a range of keys from consecutive segments, a few chunks ahead, and passes it on in time
@@ -22,6 +23,7 @@ public final class SegmentReader {
   private final int budgetOwnerId;
   private final ComputeQueue.Sequence work;
   private final Listener listener;
+  private final LongFunction<CompletableFuture<ByteBuffer>> chunkSource;
   private final Deque<SegmentPart> unreadParts = new ArrayDeque<>();
 
   /** The parts that have been started and not consumed, in order. */
@@ -73,6 +75,19 @@ public final class SegmentReader {
       VirtualGroupRange range,
       ComputeQueue.Sequence work,
       Listener listener) {
+    this(context, budgetOwnerId, segments, range, work, listener, context.log()::readChunk);
+  }
+
+  /** {@code chunkSource} returns a chunk by its id, or the part of it that the listener needs. */
+  public SegmentReader(
+      NodeContext context,
+      int budgetOwnerId,
+      List<StateSegment> segments,
+      VirtualGroupRange range,
+      ComputeQueue.Sequence work,
+      Listener listener,
+      LongFunction<CompletableFuture<ByteBuffer>> chunkSource) {
+    this.chunkSource = chunkSource;
     this.context = context;
     this.budgetOwnerId = budgetOwnerId;
     this.work = work;
@@ -104,7 +119,7 @@ public final class SegmentReader {
 
   private void startRead(Read read) {
     read.contents =
-        read.part.chunks().stream().map(chunk -> context.log().readChunk(chunk.chunkId())).toList();
+        read.part.chunks().stream().map(chunk -> chunkSource.apply(chunk.chunkId())).toList();
     var _ =
         CompletableFuture.allOf(read.contents.toArray(CompletableFuture[]::new))
             .whenComplete(

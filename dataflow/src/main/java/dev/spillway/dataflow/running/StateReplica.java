@@ -392,7 +392,7 @@ public final class StateReplica {
 
           @Override
           public void onBlock(PaneBlock block) {
-            target.addBlock(block, fromMillis);
+            target.addBlock(block, fromMillis, step);
           }
 
           @Override

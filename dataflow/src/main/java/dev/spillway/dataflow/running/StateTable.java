@@ -105,8 +105,12 @@ final class StateTable {
     return groupCount;
   }
 
-  /** Adds {@code block}, unless it lies before {@code fromMillis}, where the table's input ends. */
-  void addBlock(PaneBlock block, long fromMillis) {
+  /**
+   * Adds {@code block}, unless it lies before {@code fromMillis}, where the table's input ends.
+   *
+   * @param step the first one that the table may have to finish
+   */
+  void addBlock(PaneBlock block, long fromMillis, Step step) {
     if (block.endMillis() <= fromMillis) {
       return;
     }
@@ -117,6 +121,7 @@ final class StateTable {
           if (block.startMillis() >= view.window().getStepEnd(state.getEndMillis())) {
             state.replayTo(block.startMillis());
           }
+          state.skipWindowsBefore(step.endMillis());
           counts.addBlock(block);
           if (block.rows().hasRemaining()) {
             state.addRows(block.rows());

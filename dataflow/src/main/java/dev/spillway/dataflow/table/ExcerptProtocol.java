@@ -2,6 +2,7 @@ package dev.spillway.dataflow.table;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.dataflow.memory.MemoryBudget;
 import dev.spillway.engine.RowChunk;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.state.command.Member;
@@ -30,7 +31,11 @@ final class ExcerptProtocol {
   /** The next replica is asked after this time, which doubles for each. All answers count. */
   private static final long FIRST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A request is dropped after this time, by which its sender has turned to other nodes. */
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ReplicatedLog log;
+  private final MemoryBudget answerBudget;
   private final Scheduler mainLoop;
   private final Executor searchThread;
   private final BiConsumer<Integer, ByteBuffer> sender;
@@ -67,7 +72,9 @@ final class ExcerptProtocol {
       Scheduler mainLoop,
       Executor searchThread,
       BiConsumer<Integer, ByteBuffer> sender,
-      RowCache cache) {
+      RowCache cache,
+      MemoryBudget answerBudget) {
+    this.answerBudget = answerBudget;
     this.log = log;
     this.mainLoop = mainLoop;
     this.searchThread = searchThread;
@@ -124,20 +131,39 @@ final class ExcerptProtocol {
   /** The answer is empty if the chunk is deleted, or this node has not applied its commit. */
   private void answerRequest(int senderId, RequestId id, List<String> keys) {
     RowChunk cached = cache.findChunk(id.chunkId);
-    CompletableFuture<RowChunk> chunk =
-        cached == null
-            ? log.readChunk(id.chunkId)
-                .thenApplyAsync(content -> cache.addChunk(id.chunkId, content), searchThread)
-            : CompletableFuture.completedFuture(cached);
-    var _ =
-        chunk.whenCompleteAsync(
-            (found, _) -> {
-              Optional<ChunkExcerpt> excerpt =
-                  Optional.ofNullable(found).map(rows -> ChunkExcerpt.create(rows, keys));
-              sender.accept(
-                  senderId,
-                  id.startMessage(true).writeOptional(excerpt, ChunkExcerpt::writeTo).toBuffer());
-            },
-            mainLoop);
+    if (cached != null) {
+      sendAnswer(senderId, id, keys, cached);
+      return;
+    }
+    int chunkBytes = log.getState().getChunks().getLength(id.chunkId);
+    MemoryBudget.Reservation memory = answerBudget.createReservation(senderId, 2L * chunkBytes);
+    Cancellable timer = mainLoop.schedule(ANSWER_TIMEOUT_NANOS, memory::release);
+    memory.start(
+        () -> {
+          var _ =
+              loadChunk(id.chunkId)
+                  .whenCompleteAsync(
+                      (chunk, _) -> {
+                        sendAnswer(senderId, id, keys, chunk);
+                        timer.cancel();
+                        memory.release();
+                      },
+                      mainLoop);
+        });
+  }
+
+  private CompletableFuture<RowChunk> loadChunk(long chunkId) {
+    RowChunk cached = cache.findChunk(chunkId);
+    return cached == null
+        ? log.readChunk(chunkId)
+            .thenApplyAsync(content -> cache.addChunk(chunkId, content), searchThread)
+        : CompletableFuture.completedFuture(cached);
+  }
+
+  private void sendAnswer(int nodeId, RequestId id, List<String> keys, @Nullable RowChunk chunk) {
+    Optional<ChunkExcerpt> excerpt =
+        Optional.ofNullable(chunk).map(rows -> ChunkExcerpt.create(rows, keys));
+    sender.accept(
+        nodeId, id.startMessage(true).writeOptional(excerpt, ChunkExcerpt::writeTo).toBuffer());
   }
 }

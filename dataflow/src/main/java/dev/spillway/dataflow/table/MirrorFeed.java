@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Answers the requests of the mirrors of this node's host, and of any worker host. A request waits
  * until one of its mirrors has an update, so a table whose chunks are unavailable delays no other.
- * Main loop only.
+ * The large updates in progress are limited by size, and the mirrors take turns. Main loop only.
  */
 public final class MirrorFeed implements LogListener, LocalMirrors {
   private static final Logger LOG = LoggerFactory.getLogger(MirrorFeed.class);
@@ -48,7 +48,14 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
   /** An update is dropped if no follower has taken it in this time, or its chunks are not read. */
   private static final long UPDATE_TIMEOUT_MILLIS = 10_000;
 
+  /** An update up to this size keeps a loaded mirror current, and waits for no other. */
+  private static final int MAX_UNLIMITED_BYTES = 32 << 10;
+
+  /** One follower starts large updates while it has less than this share of the limit. */
+  private static final int FOLLOWER_DIVISOR = 2;
+
   private final ReplicatedLog log;
+  private final long maxUpdateBytes;
   private final Scheduler mainLoop;
   private final Supplier<Scheduler> threadFactory;
   private final Set<Poll> polls = new LinkedHashSet<>();
@@ -58,6 +65,10 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
 
   private List<Projection> projections = List.of();
   private long listMillis;
+
+  /** The index in {@link #projections} of the mirror whose large update starts next. */
+  private int nextIndex;
+
   private Map<String, MirrorPosition> localPositions = Map.of();
   private @Nullable Scheduler thread;
 
@@ -65,10 +76,12 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
 
   private static final class PendingUpdate {
     final long startMillis;
+    final long byteCount;
     MirrorResponse.@Nullable Update result;
     boolean isDelivered;
 
-    PendingUpdate(long startMillis) {
+    PendingUpdate(long startMillis, long byteCount) {
+      this.byteCount = byteCount;
       this.startMillis = startMillis;
     }
   }
@@ -82,8 +95,18 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
     }
   }
 
-  /** {@code threadFactory} starts the thread that projects chunks, when it is first needed. */
-  public MirrorFeed(ReplicatedLog log, Scheduler mainLoop, Supplier<Scheduler> threadFactory) {
+  /**
+   * Creates a feed.
+   *
+   * @param threadFactory starts the thread that projects chunks, when it is first needed
+   * @param maxUpdateBytes no large update starts while the chunks of those in progress exceed this
+   */
+  public MirrorFeed(
+      ReplicatedLog log,
+      Scheduler mainLoop,
+      Supplier<Scheduler> threadFactory,
+      long maxUpdateBytes) {
+    this.maxUpdateBytes = maxUpdateBytes;
     this.log = log;
     this.mainLoop = mainLoop;
     this.threadFactory = threadFactory;
@@ -206,20 +229,57 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
     Map<String, MirrorPosition> positions =
         poll.request.clusterId() == getClusterId() ? poll.request.positions() : Map.of();
     List<MirrorResponse.Update> results = new ArrayList<>();
-    for (Projection projection : projections) {
-      MirrorPosition position = positions.getOrDefault(projection.name(), MirrorPosition.EMPTY);
-      PendingUpdate update =
-          findDueTable(projection, position)
-              .filter(_ -> canStartUpdate(position))
-              .map(table -> getOrStartUpdate(projection, table, position))
-              .orElse(null);
-      if (update != null && update.result != null) {
+    List<Integer> dueIndexes = new ArrayList<>();
+    long ownBytes = 0;
+    for (int offset = 0; offset < projections.size(); offset++) {
+      int index = (nextIndex + offset) % projections.size();
+      Origin origin = getOrigin(projections.get(index), positions);
+      if (findDueTable(projections.get(index), origin.position).isEmpty()
+          || !canStartUpdate(origin.position)) {
+        continue;
+      }
+      PendingUpdate update = updates.get(origin);
+      if (update == null) {
+        dueIndexes.add(index);
+        continue;
+      }
+      ownBytes += update.byteCount;
+      if (update.result != null) {
         update.isDelivered = true;
         results.add(update.result);
       }
     }
+    startUpdates(dueIndexes, positions, maxUpdateBytes / FOLLOWER_DIVISOR - ownBytes);
     if (!results.isEmpty()) {
       answerPoll(poll, results);
+    }
+  }
+
+  private static Origin getOrigin(Projection projection, Map<String, MirrorPosition> positions) {
+    return new Origin(
+        projection.name(), positions.getOrDefault(projection.name(), MirrorPosition.EMPTY));
+  }
+
+  /** The others start at a later check, which follows each entry, poll and finished update. */
+  private void startUpdates(
+      List<Integer> indexes, Map<String, MirrorPosition> positions, long followerFreeBytes) {
+    if (indexes.isEmpty()) {
+      return;
+    }
+    long usedBytes = updates.values().stream().mapToLong(update -> update.byteCount).sum();
+    long freeBytes = Math.min(followerFreeBytes, maxUpdateBytes - usedBytes);
+    for (int index : indexes) {
+      Projection projection = projections.get(index);
+      Origin origin = getOrigin(projection, positions);
+      MirrorStep step =
+          MirrorStep.plan(findDueTable(projection, origin.position).orElseThrow(), origin.position);
+      if (step.getByteCount() <= MAX_UNLIMITED_BYTES) {
+        startUpdate(projection, origin, step, 0);
+      } else if (freeBytes > 0) {
+        freeBytes -= step.getByteCount();
+        nextIndex = index + 1;
+        startUpdate(projection, origin, step, step.getByteCount());
+      }
     }
   }
 
@@ -243,16 +303,9 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
         || !position.hasVersion(Lookup.getRecordVersionMillis(timeMillis));
   }
 
-  private PendingUpdate getOrStartUpdate(
-      Projection projection, TableLog table, MirrorPosition position) {
-    Origin origin = new Origin(projection.name(), position);
-    PendingUpdate existing = updates.get(origin);
-    if (existing != null) {
-      return existing;
-    }
-    PendingUpdate update = new PendingUpdate(listMillis);
+  private void startUpdate(Projection projection, Origin origin, MirrorStep step, long byteCount) {
+    PendingUpdate update = new PendingUpdate(listMillis, byteCount);
     updates.put(origin, update);
-    MirrorStep step = MirrorStep.plan(table, position);
     List<CompletableFuture<ByteBuffer>> reads =
         step.parts().stream().map(part -> log.readChunk(part.chunkId())).toList();
     var _ =
@@ -267,7 +320,6 @@ public final class MirrorFeed implements LogListener, LocalMirrors {
                   }
                 },
                 mainLoop);
-    return update;
   }
 
   private void projectChunks(

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +24,11 @@ import org.jspecify.annotations.Nullable;
  * thread at a time may use it.
  */
 final class RowSearch {
-  /** The chunks that one round loads, about 8 MiB. */
+  /** The chunks that one round loads. */
   private static final int MAX_ROUND_CHUNK_COUNT = 16;
+
+  /** A chunk with a long row exceeds the usual 512 KiB, so a round is limited by size too. */
+  private static final int MAX_ROUND_CHUNK_BYTES = 8 << 20;
 
   /** The first round also loads this much of new, small chunks, which would each take a round. */
   private static final int MAX_PREFETCH_BYTES = 6 << 20;
@@ -32,17 +36,24 @@ final class RowSearch {
   /** A shorter chunk counts with this length, which limits their number to 512. */
   private static final int MIN_PREFETCH_BYTES = MAX_PREFETCH_BYTES / 512;
 
-  /** The excerpts that one round requests. Their replicas read about 32 MiB for them. */
+  /** The excerpts that one round requests. */
   private static final int MAX_ROUND_EXCERPT_COUNT = 64;
+
+  /** The chunks that their replicas read for them. */
+  private static final int MAX_ROUND_EXCERPT_BYTES = 32 << 20;
 
   /** A chunk is fetched once its excerpt would have more keys, or a request longer ones. */
   private static final int MAX_EXCERPT_KEY_COUNT = 64;
 
   private static final int MAX_REQUEST_CHARACTER_COUNT = 8 << 10;
 
+  /** Most of a longer chunk is one row, so an excerpt would save little. */
+  private static final int MAX_ORDINARY_CHUNK_BYTES = 1 << 20;
+
   private final RowCache cache;
   private final int smallChunkBytes;
   private final List<StateSegment> segments;
+  private final IntPredicate canDecode;
   private final BiConsumer<String, Optional<String>> rows;
 
   /** The keys that wait, by the chunk that they need next. */
@@ -55,7 +66,14 @@ final class RowSearch {
   private final Map<Integer, List<Part>> partsByKeyGroup = new HashMap<>();
 
   /** Asks for an excerpt with {@code keys}, or for the whole chunk if there are none. */
-  record Request(long chunkId, List<String> keys) {}
+  record Request(long chunkId, int chunkBytes, List<String> keys) {
+    /**
+     * A chunk is in memory as it was read and as a {@link RowChunk}. An excerpt can be all of it.
+     */
+    long getMemoryBytes() {
+      return keys.isEmpty() ? 2L * chunkBytes : chunkBytes;
+    }
+  }
 
   /** One key group of one segment. It asks the shared cache at most once for each chunk. */
   private final class Part {
@@ -110,12 +128,17 @@ final class RowSearch {
     }
   }
 
-  /** {@code rows} receives each key with its row, or with nothing if the table lacks it. */
+  /**
+   * {@code rows} receives each key with its row. It gets no row if the table lacks the key, or if
+   * {@code canDecode} rejects the row's length.
+   */
   RowSearch(
       RowCache cache,
       int smallChunkBytes,
       List<StateSegment> segments,
+      IntPredicate canDecode,
       BiConsumer<String, Optional<String>> rows) {
+    this.canDecode = canDecode;
     this.smallChunkBytes = smallChunkBytes;
     this.cache = cache;
     this.segments = segments;
@@ -155,25 +178,30 @@ final class RowSearch {
           if (byteCount > MAX_PREFETCH_BYTES) {
             return requests;
           }
-          requests.add(new Request(chunks.getFirst().chunkId(), List.of()));
+          requests.add(
+              new Request(chunks.getFirst().chunkId(), chunks.getFirst().length(), List.of()));
         }
       }
     }
     return requests;
   }
 
-  /** As {@link #start}, with the answers to the requests that the previous call has returned. */
+  /**
+   * As {@link #start}, with answers to requests that the previous call has returned. Those without
+   * an answer are returned again, unless the cache has one by now.
+   */
   List<Request> resume(
-      SequencedMap<Long, ByteBuffer> contents, SequencedMap<Long, ChunkExcerpt> excerpts) {
+      List<Request> requests,
+      SequencedMap<Long, ByteBuffer> contents,
+      SequencedMap<Long, ChunkExcerpt> excerpts) {
     roundExcerpts = new HashMap<>();
     excerpts.forEach(
         (chunkId, excerpt) -> roundExcerpts.put(chunkId, cache.addExcerpt(chunkId, excerpt)));
     roundChunks = new HashMap<>();
     contents.forEach(
         (chunkId, content) -> roundChunks.put(chunkId, cache.addChunk(chunkId, content)));
-    for (long chunkId :
-        Stream.concat(contents.keySet().stream(), excerpts.keySet().stream()).toList()) {
-      Objects.requireNonNullElse(waitingCursors.remove(chunkId), List.<Cursor>of())
+    for (Request request : requests) {
+      Objects.requireNonNullElse(waitingCursors.remove(request.chunkId), List.<Cursor>of())
           .forEach(this::advance);
     }
     partsByKeyGroup.clear();
@@ -185,11 +213,21 @@ final class RowSearch {
   private List<Request> listNextRequests() {
     List<Request> requests = new ArrayList<>();
     int chunkCount = 0;
+    long chunkBytes = 0;
+    long excerptBytes = 0;
     for (var entry : waitingCursors.entrySet()) {
       List<String> keys = selectExcerptKeys(entry.getKey(), entry.getValue());
-      requests.add(new Request(entry.getKey(), keys));
-      chunkCount += keys.isEmpty() ? 1 : 0;
+      int length = entry.getValue().getFirst().chunkBytes;
+      requests.add(new Request(entry.getKey(), length, keys));
+      if (keys.isEmpty()) {
+        chunkCount++;
+        chunkBytes += length;
+      } else {
+        excerptBytes += length;
+      }
       if (chunkCount == MAX_ROUND_CHUNK_COUNT
+          || chunkBytes >= MAX_ROUND_CHUNK_BYTES
+          || excerptBytes >= MAX_ROUND_EXCERPT_BYTES
           || requests.size() - chunkCount == MAX_ROUND_EXCERPT_COUNT) {
         break;
       }
@@ -201,7 +239,9 @@ final class RowSearch {
   private List<String> selectExcerptKeys(long chunkId, List<Cursor> cursors) {
     ChunkExcerpt earlier = cache.findExcerpt(chunkId);
     int keyCount = cursors.size() + (earlier == null ? 0 : earlier.changesByKey().size());
-    return cursors.getFirst().chunkBytes <= smallChunkBytes
+    int chunkBytes = cursors.getFirst().chunkBytes;
+    return chunkBytes <= smallChunkBytes
+            || chunkBytes > MAX_ORDINARY_CHUNK_BYTES
             || keyCount > MAX_EXCERPT_KEY_COUNT
             || cursors.stream().mapToLong(cursor -> cursor.text.length()).sum()
                 > MAX_REQUEST_CHARACTER_COUNT
@@ -233,13 +273,18 @@ final class RowSearch {
       Map<String, Optional<String>> excerpt = chunk == null ? getExcerptChanges(chunkId) : Map.of();
       if (chunk == null && !excerpt.containsKey(cursor.text)) {
         cursor.chunkBytes = part.chunks.get(middle).length();
+        // Asking now avoids loading a long row that is then rejected.
+        if (cursor.chunkBytes > MAX_ORDINARY_CHUNK_BYTES && !canDecode.test(cursor.chunkBytes)) {
+          break;
+        }
         waitingCursors.computeIfAbsent(chunkId, _ -> new ArrayList<>()).add(cursor);
         return;
       }
       Optional<String> change =
           chunk == null
               ? Objects.requireNonNull(excerpt.get(cursor.text))
-              : chunk.findChange(cursor.key);
+                  .map(row -> canDecode.test(row.length()) ? row : "")
+              : findChange(chunk, cursor.key);
       if (change.isPresent()) {
         rows.accept(cursor.text, change.filter(row -> !row.isEmpty()));
         return;
@@ -247,6 +292,14 @@ final class RowSearch {
       cursor.high = -1;
     }
     rows.accept(cursor.text, Optional.empty());
+  }
+
+  /** As {@link RowChunk#findChange}, but a row that may not be decoded has no text. */
+  private Optional<String> findChange(RowChunk chunk, RowChunk.Key key) {
+    int index = chunk.findIndex(key);
+    return index < 0
+        ? Optional.empty()
+        : Optional.of(canDecode.test(chunk.getRowBytes(index)) ? chunk.decodeRow(index) : "");
   }
 
   /** An excerpt has only keys in its chunk's range, which therefore are in no other chunk. */

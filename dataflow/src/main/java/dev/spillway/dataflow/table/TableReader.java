@@ -1,7 +1,9 @@
 package dev.spillway.dataflow.table;
 
 import dev.spillway.codec.WireReader;
+import dev.spillway.dataflow.memory.MemoryBudget;
 import dev.spillway.log.LogListener;
+import dev.spillway.log.OverloadException;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.UnavailableException;
 import dev.spillway.log.state.window.TableLog;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,13 +35,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A read waits until its {@link TableLog} has the version, and then alternates between searching
  * the chunks that it has and loading those that it lacks, or excerpts of them. If a compaction has
  * deleted one, it starts again with the new segments, which hold the same rows.
+ *
+ * <p>Each such round reserves the size of its chunks first, and frees it once they are searched.
  */
 public final class TableReader implements LogListener {
   private static final long CLEANING_INTERVAL_MILLIS = 1_000;
   private static final long READ_TIMEOUT_SECONDS = 5;
   private static final long PREFETCH_TIMEOUT_MILLIS = 500;
 
+  /** A round that waits longer frees its memory, so that a lost chunk blocks no other read. */
+  private static final long ROUND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final ReplicatedLog log;
+  private final MemoryBudget roundBudget;
   private final Scheduler mainLoop;
   private final RowCache cache;
   private final int smallChunkBytes;
@@ -66,7 +75,9 @@ public final class TableReader implements LogListener {
   /** One query in progress. */
   public final class Read {
     private final Query query;
+    private final int budgetOwnerId;
     private final Executor work;
+    private final IntPredicate canDecode;
     private final BiConsumer<String, Optional<String>> rows;
     private final Runnable onEnd;
     private final SequencedMap<Long, ByteBuffer> contents = new LinkedHashMap<>();
@@ -74,11 +85,22 @@ public final class TableReader implements LogListener {
     private final Set<Long> missingChunkIds = new LinkedHashSet<>();
     private final long startMillis = log.getState().getTimeMillis();
     private @Nullable RowSearch search;
+    private List<RowSearch.Request> roundRequests = List.of();
+    private MemoryBudget.@Nullable Reservation roundMemory;
+    private @Nullable Cancellable roundTimer;
+    private boolean isWaitingForMemory;
     private boolean isCancelled;
 
     private Read(
-        Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
+        Query query,
+        int budgetOwnerId,
+        Executor work,
+        IntPredicate canDecode,
+        BiConsumer<String, Optional<String>> rows,
+        Runnable onEnd) {
       this.query = query;
+      this.budgetOwnerId = budgetOwnerId;
+      this.canDecode = canDecode;
       this.work = work;
       this.rows = rows;
       this.onEnd = onEnd;
@@ -89,10 +111,22 @@ public final class TableReader implements LogListener {
       isCancelled = true;
       activeReads.remove(this);
       stopWaiting();
+      releaseMemory();
+    }
+
+    private Read start() {
+      activeReads.add(this);
+      startSearch();
+      return this;
+    }
+
+    private void releaseMemory() {
+      Optional.ofNullable(roundMemory).ifPresent(MemoryBudget.Reservation::release);
     }
 
     private void stopWaiting() {
       waitingReads.remove(this);
+      Optional.ofNullable(roundTimer).ifPresent(Cancellable::cancel);
       missingChunkIds.forEach(
           id -> Optional.ofNullable(readsByChunkId.get(id)).ifPresent(all -> all.remove(this)));
       missingChunkIds.clear();
@@ -113,6 +147,7 @@ public final class TableReader implements LogListener {
               cache,
               smallChunkBytes,
               table.map(found -> found.listSegments(query.endMillis)).orElse(List.of()),
+              canDecode,
               rows);
       search = started;
       runRound(() -> started.start(query.keys));
@@ -122,20 +157,37 @@ public final class TableReader implements LogListener {
       work.execute(
           () -> {
             List<RowSearch.Request> requests = round.get();
-            mainLoop.execute(() -> loadChunks(requests));
+            mainLoop.execute(() -> startRound(requests));
           });
     }
 
-    private void loadChunks(List<RowSearch.Request> requests) {
+    private void startRound(List<RowSearch.Request> requests) {
+      releaseMemory();
       if (isCancelled) {
         return;
       }
       if (requests.isEmpty()) {
         activeReads.remove(this);
         onEnd.run();
+        return;
       }
-      for (RowSearch.Request request : requests) {
+      roundRequests = requests;
+      isWaitingForMemory = true;
+      roundMemory =
+          roundBudget.createReservation(
+              budgetOwnerId, requests.stream().mapToLong(RowSearch.Request::getMemoryBytes).sum());
+      roundMemory.start(this::loadChunks);
+    }
+
+    private void loadChunks() {
+      isWaitingForMemory = false;
+      roundTimer = mainLoop.schedule(ROUND_TIMEOUT_NANOS, this::onRoundTimeout);
+      for (RowSearch.Request request : roundRequests) {
         long chunkId = request.chunkId();
+        // Another read can have loaded it while this one has waited for memory.
+        if (cache.findChunk(chunkId) != null) {
+          continue;
+        }
         missingChunkIds.add(chunkId);
         if (request.keys().isEmpty()) {
           requestChunk(chunkId, this);
@@ -143,6 +195,16 @@ public final class TableReader implements LogListener {
           excerptProtocol.requestExcerpt(
               chunkId, request.keys(), excerpt -> addExcerpt(chunkId, excerpt));
         }
+      }
+      resumeIfComplete();
+    }
+
+    private void onRoundTimeout() {
+      if (contents.isEmpty() && excerpts.isEmpty()) {
+        releaseMemory();
+        roundTimer = mainLoop.schedule(ROUND_TIMEOUT_NANOS, this::onRoundTimeout);
+      } else {
+        resumeSearch();
       }
     }
 
@@ -163,6 +225,7 @@ public final class TableReader implements LogListener {
       }
       if (content == null) {
         stopWaiting();
+        releaseMemory();
         startSearch();
         return;
       }
@@ -172,13 +235,17 @@ public final class TableReader implements LogListener {
 
     private void resumeIfComplete() {
       if (missingChunkIds.isEmpty()) {
-        RowSearch current = Objects.requireNonNull(search);
-        SequencedMap<Long, ByteBuffer> loaded = new LinkedHashMap<>(contents);
-        SequencedMap<Long, ChunkExcerpt> loadedExcerpts = new LinkedHashMap<>(excerpts);
-        contents.clear();
-        excerpts.clear();
-        runRound(() -> current.resume(loaded, loadedExcerpts));
+        resumeSearch();
       }
+    }
+
+    private void resumeSearch() {
+      RowSearch current = Objects.requireNonNull(search);
+      List<RowSearch.Request> requests = roundRequests;
+      SequencedMap<Long, ByteBuffer> loaded = new LinkedHashMap<>(contents);
+      SequencedMap<Long, ChunkExcerpt> loadedExcerpts = new LinkedHashMap<>(excerpts);
+      stopWaiting();
+      runRound(() -> current.resume(requests, loaded, loadedExcerpts));
     }
   }
 
@@ -188,6 +255,8 @@ public final class TableReader implements LogListener {
    * @param searchThread indexes the chunks of which other nodes request excerpts
    * @param sender sends a message to the reader of a node, and may lose it
    * @param cacheBytes limits the chunks that stay in memory
+   * @param loadBytes limits the chunks that reads are loading, and separately those that are loaded
+   *     for the excerpts of other nodes
    * @param smallChunkBytes a chunk up to this length is fetched even for one key
    */
   public TableReader(
@@ -196,12 +265,16 @@ public final class TableReader implements LogListener {
       Executor searchThread,
       BiConsumer<Integer, ByteBuffer> sender,
       long cacheBytes,
+      long loadBytes,
       int smallChunkBytes) {
+    roundBudget = new MemoryBudget(loadBytes);
     this.smallChunkBytes = smallChunkBytes;
     this.log = log;
     this.mainLoop = mainLoop;
     cache = new RowCache(cacheBytes);
-    excerptProtocol = new ExcerptProtocol(log, mainLoop, searchThread, sender, cache);
+    excerptProtocol =
+        new ExcerptProtocol(
+            log, mainLoop, searchThread, sender, cache, new MemoryBudget(loadBytes));
   }
 
   /** Handles what another node's reader has passed to its sender. */
@@ -216,9 +289,12 @@ public final class TableReader implements LogListener {
 
   /**
    * Returns the row of {@code key} after at least the changes that this node knows to be committed.
-   * Fails with {@link UnavailableException} after a timeout.
+   * Fails with {@link UnavailableException} or {@link OverloadException} after a timeout.
+   *
+   * @param canDecode gets the row's length first. If it returns false, the result is empty
    */
-  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+  public CompletableFuture<Optional<String>> readRow(
+      int tableId, String key, IntPredicate canDecode) {
     long minMillis =
         log.getState()
             .getWindows()
@@ -226,21 +302,29 @@ public final class TableReader implements LogListener {
             .map(TableLog::getInputEndMillis)
             .orElse(0L);
     CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    // The reads of clients are an owner of their own, so that no window waits behind them.
     Read read =
-        startRead(
-            new Query(tableId, minMillis, Long.MAX_VALUE, List.of(key)),
-            mainLoop,
-            (_, row) -> result.complete(row),
-            () -> {});
+        new Read(
+                new Query(tableId, minMillis, Long.MAX_VALUE, List.of(key)),
+                -tableId,
+                mainLoop,
+                canDecode,
+                (_, row) -> result.complete(row),
+                () -> {})
+            .start();
     Cancellable timeout =
         mainLoop.schedule(
             TimeUnit.SECONDS.toNanos(READ_TIMEOUT_SECONDS),
             () -> {
               read.cancel();
               result.completeExceptionally(
-                  new UnavailableException(
-                      "the row was not read within %d s, because the table is behind or has unavailable data; see the status"
-                          .formatted(READ_TIMEOUT_SECONDS)));
+                  read.isWaitingForMemory
+                      ? new OverloadException(
+                          "the row was not read within %d s, because other reads of the table are loading rows"
+                              .formatted(READ_TIMEOUT_SECONDS))
+                      : new UnavailableException(
+                          "the row was not read within %d s, because the table is behind or has unavailable data; see the status"
+                              .formatted(READ_TIMEOUT_SECONDS)));
             });
     return result.whenComplete((_, _) -> timeout.cancel());
   }
@@ -253,10 +337,7 @@ public final class TableReader implements LogListener {
    */
   public Read startRead(
       Query query, Executor work, BiConsumer<String, Optional<String>> rows, Runnable onEnd) {
-    Read read = new Read(query, work, rows, onEnd);
-    activeReads.add(read);
-    read.startSearch();
-    return read;
+    return new Read(query, query.tableId, work, _ -> true, rows, onEnd).start();
   }
 
   /** Loads the chunks with the latest rows of {@code keys} into the cache, after a delay. */
@@ -282,7 +363,8 @@ public final class TableReader implements LogListener {
   /** The merges that have started reads are discarded. A client's read gets its timeout. */
   @Override
   public void onReset() {
-    List.copyOf(activeReads).forEach(Read::cancel);
+    // The waiting ones are the latest. They go first, or a release would start them.
+    List.copyOf(activeReads).reversed().forEach(Read::cancel);
   }
 
   @Override

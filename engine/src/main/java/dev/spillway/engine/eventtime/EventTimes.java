@@ -14,13 +14,18 @@ import java.util.TreeMap;
  * @param oldestBatchMillis the least of the batches' greatest event times, or the highest long. It
  *     omits the batches that are wholly behind the watermark
  * @param lateCount the records whose step had closed
- * @param steps in time order
+ * @param steps must not be changed
  */
 public record EventTimes(
-    long greatestMillis, long oldestBatchMillis, long lateCount, List<StepCount> steps) {
+    long greatestMillis, long oldestBatchMillis, long lateCount, StepCounts steps) {
   public static final EventTimes NONE = new EventTimes(0, Long.MAX_VALUE, 0, List.of());
 
   private static final int MAX_NUMBER_BYTES = 10;
+
+  public EventTimes(
+      long greatestMillis, long oldestBatchMillis, long lateCount, List<StepCount> steps) {
+    this(greatestMillis, oldestBatchMillis, lateCount, StepCounts.of(steps));
+  }
 
   /**
    * The records that the receipts of one step count. A dead letter without a usable event time
@@ -45,7 +50,12 @@ public record EventTimes(
 
   /** The union of disjoint sets of records. */
   public static final class Builder {
-    private final Map<Long, StepCount> stepsByStart = new TreeMap<>();
+    private static final int MAX_RECENT_STEP_COUNT = 1024;
+
+    /** Live input adds to the same few steps again and again, which is faster before packing. */
+    private final Map<Long, StepCount> recentStepsByStart = new TreeMap<>();
+
+    private final StepCounts steps = new StepCounts();
     private long greatestMillis;
     private long oldestBatchMillis = Long.MAX_VALUE;
     private long lateCount;
@@ -68,13 +78,20 @@ public record EventTimes(
     }
 
     public void addStep(StepCount step) {
-      StepCount earlier = stepsByStart.get(step.startMillis);
-      stepsByStart.put(step.startMillis, earlier == null ? step : earlier.add(step));
+      recentStepsByStart.merge(step.startMillis, step, StepCount::add);
+      if (recentStepsByStart.size() == MAX_RECENT_STEP_COUNT) {
+        packRecentSteps();
+      }
+    }
+
+    private void packRecentSteps() {
+      steps.mergeAll(recentStepsByStart.values());
+      recentStepsByStart.clear();
     }
 
     public EventTimes build() {
-      return new EventTimes(
-          greatestMillis, oldestBatchMillis, lateCount, List.copyOf(stepsByStart.values()));
+      packRecentSteps();
+      return new EventTimes(greatestMillis, oldestBatchMillis, lateCount, steps.copy());
     }
   }
 
@@ -83,16 +100,13 @@ public record EventTimes(
     return greatestMillis == 0 && oldestBatchMillis == Long.MAX_VALUE && steps.isEmpty();
   }
 
-  public int getMaxEncodedBytes() {
-    return 3 * MAX_NUMBER_BYTES * (2 + steps.size());
+  public int estimateEncodedBytes() {
+    return 4 * MAX_NUMBER_BYTES + steps.estimateEncodedBytes();
   }
 
   public void writeTo(WireWriter writer) {
     writer.writeVarLong(greatestMillis).writeVarLong(oldestBatchMillis);
-    writer.writeVarLong(lateCount).writeVarInt(steps.size());
-    for (StepCount step : steps) {
-      step.writeTo(writer);
-    }
+    steps.writeTo(writer.writeVarLong(lateCount));
   }
 
   public static EventTimes readFrom(WireReader reader) {
@@ -100,6 +114,6 @@ public record EventTimes(
         reader.readVarLong(),
         reader.readVarLong(),
         reader.readVarLong(),
-        reader.readList(StepCount::readFrom));
+        StepCounts.readFrom(reader));
   }
 }

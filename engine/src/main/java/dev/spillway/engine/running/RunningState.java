@@ -45,6 +45,9 @@ public final class RunningState implements AutoCloseable {
   private long endMillis;
   private long maxGroupBytes;
 
+  /** No window that ends before this time is finished. */
+  private long minWindowEndMillis = Long.MIN_VALUE;
+
   /**
    * Creates the empty state of {@code keyGroup}. A view without group keys has only one.
    *
@@ -99,6 +102,15 @@ public final class RunningState implements AutoCloseable {
   /** Returns at least the length of the strings of any one group that has been added. */
   public long getMaxGroupBytes() {
     return maxGroupBytes;
+  }
+
+  /**
+   * States that no window before the one that ends at {@code windowEndMillis} will be finished. A
+   * group of an updating view has a row only in the step that changes it, so the groups of earlier
+   * input can then move to disk as rarely used ones.
+   */
+  public void skipWindowsBefore(long windowEndMillis) {
+    minWindowEndMillis = Math.max(minWindowEndMillis, windowEndMillis);
   }
 
   /** Adds a chunk of a committed pane to the open step. It skips the keys of other key groups. */
@@ -189,7 +201,8 @@ public final class RunningState implements AutoCloseable {
     long targetBytes = getMemoryBytes() - byteCount;
     shards.forEach(shard -> shard.spillSteps(store));
     shrinkShards(targetBytes, shard -> shard.spillLargeSets(store));
-    GroupClassifier classifier = createClassifier(window.getStepEnd(endMillis));
+    GroupClassifier classifier =
+        createClassifier(Math.max(window.getStepEnd(endMillis), minWindowEndMillis));
     shrinkShards(
         targetBytes,
         shard -> {

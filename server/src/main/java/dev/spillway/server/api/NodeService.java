@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 
 /**
  * What the Kafka and HTTP endpoints need from their node. Every method may be called from any
@@ -85,8 +86,9 @@ public interface NodeService {
    * Returns the stored row of a keyed table, after all changes that committed before this call.
    *
    * @param key in the form of {@code RowText}
+   * @param canDecode gets the row's length first. If it returns false, the result is empty
    */
-  CompletableFuture<Optional<String>> readRow(int tableId, String key);
+  CompletableFuture<Optional<String>> readRow(int tableId, String key, IntPredicate canDecode);
 
   ResultStreams getResults();
 

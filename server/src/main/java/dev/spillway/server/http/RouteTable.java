@@ -48,6 +48,7 @@ final class RouteTable {
   private final NodeService node;
   private final HttpThreads threads;
   private final IngestApi ingest;
+  private final RowApi rows;
   private final ResultsApi results;
   private final CatalogApi catalog;
   private final StatusApi status;
@@ -74,6 +75,7 @@ final class RouteTable {
             threads.backgroundEncoder,
             threads.sortThread);
     ingest = new IngestApi(node, threads.ingestEncoders);
+    rows = new RowApi(node, settings.limits().maxConnectionBytes(), threads.virtualThreads);
     results = new ResultsApi(node, cache, threads.virtualThreads);
     catalog = new CatalogApi(node);
     status = new StatusApi(node);
@@ -111,7 +113,7 @@ final class RouteTable {
         forGet(
                 "/v1/tables/{name}/rows",
                 READ,
-                CatalogLookup.retryIfNotFound(node, new RowApi(node)::getRow),
+                CatalogLookup.retryIfNotFound(node, rows::getRow),
                 RowApi.KEY_PREFIX)
             .allowLimitedRight(),
         Route.forDelete(

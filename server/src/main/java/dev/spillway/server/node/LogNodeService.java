@@ -48,6 +48,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntPredicate;
 
 /** Serves the endpoints from the node's log. Construct it before the log starts. */
 final class LogNodeService implements NodeService, LogListener {
@@ -227,8 +228,10 @@ final class LogNodeService implements NodeService, LogListener {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
-    return awaitLatestCluster().thenCompose(_ -> access.call(_ -> tables.readRow(tableId, key)));
+  public CompletableFuture<Optional<String>> readRow(
+      int tableId, String key, IntPredicate canDecode) {
+    return awaitLatestCluster()
+        .thenCompose(_ -> access.call(_ -> tables.readRow(tableId, key, canDecode)));
   }
 
   @Override

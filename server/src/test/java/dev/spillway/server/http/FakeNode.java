@@ -50,6 +50,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** A node with the real SQL planner, which records appends and answers them as told. */
@@ -264,8 +265,10 @@ final class FakeNode implements NodeService {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
-    return completedFuture(Optional.ofNullable(rowsByKey.get(key)));
+  public CompletableFuture<Optional<String>> readRow(
+      int tableId, String key, IntPredicate canDecode) {
+    return completedFuture(
+        Optional.ofNullable(rowsByKey.get(key)).filter(row -> canDecode.test(row.length())));
   }
 
   @Override

@@ -54,6 +54,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -333,7 +334,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> readRow(int tableId, String key) {
+    public CompletableFuture<Optional<String>> readRow(
+        int tableId, String key, IntPredicate canDecode) {
       throw new UnsupportedOperationException();
     }
 

@@ -111,6 +111,12 @@ public final class CollectedLog {
     return selected;
   }
 
+  /** Returns the time from the start of the first step in a listed chunk to that of the last. */
+  public long getStepSpanMillis(long chunkId) {
+    StepRange steps = getSteps(chunkId);
+    return steps.lastMillis - steps.firstMillis;
+  }
+
   private boolean hasStep(long chunkId, long stepMillis) {
     StepRange steps = getSteps(chunkId);
     return steps.firstMillis <= stepMillis && stepMillis <= steps.lastMillis;

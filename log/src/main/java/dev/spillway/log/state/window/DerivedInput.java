@@ -251,6 +251,12 @@ public final class DerivedInput {
     }
   }
 
+  /** Returns how many windows of the inner view {@code viewId} wait. An empty run counts as one. */
+  public int countQueuedWindows(int viewId) {
+    Deque<FinishedWindows> queue = queues.get(viewId);
+    return queue == null ? 0 : queue.size();
+  }
+
   /** Returns the result chunks in the queues. */
   public List<Command.CommitResult> listChunks() {
     return queues.values().stream()

@@ -4,6 +4,7 @@ import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.eventtime.EventTimes.StepCount;
+import dev.spillway.engine.eventtime.StepCounts;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.StepAssignment;
@@ -16,7 +17,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The steps of one view by event time: which have input, and which are closed. The view's {@link
@@ -36,7 +39,7 @@ public final class EventSteps {
   private final List<CollectedLog> logs = new ArrayList<>();
 
   /** The counts of the unpublished steps with input, by their start. */
-  private final NavigableMap<Long, StepCount> countsByStart = new TreeMap<>();
+  private final StepCounts countsByStart = new StepCounts();
 
   /** By the start of a closed step with input, when it and those up to the next key closed. */
   private final NavigableMap<Long, Long> closeMillisByStart = new TreeMap<>();
@@ -44,7 +47,7 @@ public final class EventSteps {
   /**
    * The counts of the latest collector while its start is provisional. See {@code CollectorStart}.
    */
-  private final NavigableMap<Long, StepCount> provisionalCounts = new TreeMap<>();
+  private final StepCounts provisionalCounts = new StepCounts();
 
   /** The arrival time up to which input must be processed to settle that start, or 0. */
   private long checkMillis;
@@ -87,7 +90,22 @@ public final class EventSteps {
 
   /** Returns the records of the unpublished steps that the logs hold. */
   public long getRecordCount() {
-    return countsByStart.values().stream().mapToLong(StepCount::recordCount).sum();
+    return countsByStart.stream().mapToLong(StepCount::recordCount).sum();
+  }
+
+  /** Returns the start of the first unpublished step. */
+  public long getNextStepMillis() {
+    return output.getNextWindowStart();
+  }
+
+  /** Returns the number of unpublished steps with input. */
+  public int getStepCount() {
+    return countsByStart.size() + provisionalCounts.size();
+  }
+
+  /** Returns how many of those steps have closed, but at most {@code maxCount}. */
+  public int countClosedSteps(int maxCount) {
+    return countsByStart.countBefore(output.getWindowStart(sealedMillis), maxCount);
   }
 
   /** Returns the size of one copy of the collected groups. */
@@ -102,7 +120,10 @@ public final class EventSteps {
 
   /** Returns the counts of an unpublished step. They are final once it has closed. */
   public StepCount getCounts(long startMillis) {
-    return countsByStart.getOrDefault(startMillis, new StepCount(startMillis, 0, 0));
+    return countsByStart
+        .findFirstFrom(startMillis)
+        .filter(counts -> counts.startMillis() == startMillis)
+        .orElse(new StepCount(startMillis, 0, 0));
   }
 
   /**
@@ -161,13 +182,14 @@ public final class EventSteps {
   /** Gives the steps from {@code startMillis} to the latest collector. */
   public void endCheck(long startMillis) {
     removeCountsFrom(startMillis);
-    countsByStart.putAll(provisionalCounts.tailMap(startMillis));
+    provisionalCounts.removeRange(Long.MIN_VALUE, startMillis);
+    countsByStart.mergeAll(provisionalCounts);
     provisionalCounts.clear();
     checkMillis = 0;
   }
 
   public void removeCountsFrom(long startMillis) {
-    countsByStart.tailMap(startMillis).clear();
+    countsByStart.removeRange(startMillis, Long.MAX_VALUE);
   }
 
   /** Takes over the next window of a collector, which must be complete. */
@@ -183,28 +205,37 @@ public final class EventSteps {
     }
     log.addSegment(window);
     EventTimes times = window.getResult(0).getLast().header().steps().orElseThrow().eventTimes();
-    boolean isProvisional = checkMillis != 0 && log.equals(logs.getLast());
-    for (StepCount counts : times.steps()) {
+    if (checkMillis != 0 && log.equals(logs.getLast())) {
+      provisionalCounts.mergeAll(times.steps());
+    } else {
       // The span can have been wider in the window's slices.
-      if (isProvisional) {
-        provisionalCounts.merge(counts.startMillis(), counts, StepCount::add);
-      } else if (checkMillis != 0 && counts.startMillis() > getMaxWatermark()) {
-        countsByStart.merge(counts.startMillis(), counts, StepCount::add);
-      } else if (log.getAssignment().contains(counts.startMillis())) {
-        addCounts(counts);
-      }
+      long maxWatermark = getMaxWatermark();
+      StepAssignment span = log.getAssignment();
+      Predicate<StepCount> isCounted =
+          counts ->
+              counts.startMillis() > maxWatermark
+                  || (span.contains(counts.startMillis()) && isOpenStep(counts.startMillis()));
+      countsByStart.mergeAll(() -> times.steps().stream().filter(isCounted).iterator());
     }
     lateCount += times.lateCount();
     return times;
   }
 
   private void addCounts(StepCount counts) {
-    long startMillis = counts.startMillis();
-    // Only a defective executor could name a closed step, or a time at which none starts.
-    if (startMillis == output.getWindowStart(startMillis)
-        && output.getWindowEnd(startMillis) > sealedMillis) {
-      countsByStart.merge(startMillis, counts, StepCount::add);
+    if (isOpenStep(counts.startMillis())) {
+      countsByStart.mergeAll(List.of(counts));
     }
+  }
+
+  /** Only a defective executor could name a closed step, or a time at which none starts. */
+  private boolean isOpenStep(long startMillis) {
+    return startMillis == output.getWindowStart(startMillis)
+        && output.getWindowEnd(startMillis) > sealedMillis;
+  }
+
+  /** Returns the start of the first step with input from {@code minMillis}, or null. */
+  private @Nullable Long findFirstStart(long minMillis) {
+    return countsByStart.findFirstFrom(minMillis).map(StepCount::startMillis).orElse(null);
   }
 
   /**
@@ -251,7 +282,7 @@ public final class EventSteps {
     if (!isStarted) {
       start(nextMillis);
     }
-    Long firstMillis = countsByStart.ceilingKey(output.getWindowStart(sealedMillis));
+    Long firstMillis = findFirstStart(output.getWindowStart(sealedMillis));
     if (firstMillis != null && output.getWindowEnd(firstMillis) <= nextMillis) {
       closeMillisByStart.put(firstMillis, Math.min(nowMillis, getCollectedMillis()));
     }
@@ -265,12 +296,12 @@ public final class EventSteps {
     boolean hasOnlyDeadLetters =
         early.recordCount() == early.deadLetterCount() && lostEndMillis == 0;
     if (hasOnlyDeadLetters) {
-      countsByStart.remove(0L);
+      countsByStart.removeRange(0, 1);
     }
     long firstMillis =
-        countsByStart.isEmpty()
-            ? watermarkMillis
-            : Math.min(watermarkMillis, countsByStart.firstKey());
+        Math.min(
+            watermarkMillis,
+            Objects.requireNonNullElse(findFirstStart(Long.MIN_VALUE), watermarkMillis));
     output.startAt(output.getWindowStart(firstMillis));
     if (hasOnlyDeadLetters && early.recordCount() > 0) {
       addCounts(
@@ -283,9 +314,13 @@ public final class EventSteps {
    * Returns those that have closed now, and must be skipped because their input is lost.
    */
   public List<PendingInterval> advanceIntervals(KeyGroups keyGroups, long nowMillis) {
-    countsByStart.headMap(output.getNextWindowStart()).clear();
+    countsByStart.removeRange(Long.MIN_VALUE, output.getNextWindowStart());
     List<PendingInterval> lostIntervals = new ArrayList<>();
-    Iterator<Long> starts = countsByStart.headMap(sealedMillis, true).keySet().iterator();
+    Iterator<Long> starts =
+        countsByStart.stream()
+            .map(StepCount::startMillis)
+            .takeWhile(start -> start <= sealedMillis)
+            .iterator();
     for (int count = 0;
         isStarted && count < OutputProgress.MAX_STEPS_AHEAD && starts.hasNext();
         count++) {
@@ -315,7 +350,7 @@ public final class EventSteps {
     if (closedMillis != null && closedMillis < output.getNextWindowStart()) {
       latestDelayMillis = nowMillis - findOldestCloseMillis().orElseThrow();
     }
-    Long firstMillis = countsByStart.ceilingKey(Long.MIN_VALUE);
+    Long firstMillis = findFirstStart(Long.MIN_VALUE);
     if (firstMillis == null || output.getWindowEnd(firstMillis) > sealedMillis) {
       closeMillisByStart.clear();
     } else {
@@ -326,15 +361,11 @@ public final class EventSteps {
   }
 
   void restore(WireReader reader) {
-    reader
-        .readList(StepCount::readFrom)
-        .forEach(counts -> countsByStart.put(counts.startMillis(), counts));
+    countsByStart.mergeAll(StepCounts.readFrom(reader));
     for (int count = reader.readCount(); count > 0; count--) {
       closeMillisByStart.put(reader.readVarLong(), reader.readVarLong());
     }
-    reader
-        .readList(StepCount::readFrom)
-        .forEach(counts -> provisionalCounts.put(counts.startMillis(), counts));
+    provisionalCounts.mergeAll(StepCounts.readFrom(reader));
     checkMillis = reader.readVarLong();
     sealedMillis = reader.readVarLong();
     isStarted = reader.readBoolean();
@@ -345,11 +376,11 @@ public final class EventSteps {
   }
 
   void writeTo(WireWriter writer) {
-    writer
-        .writeList(countsByStart.values(), StepCount::writeTo)
-        .writeVarInt(closeMillisByStart.size());
+    countsByStart.writeTo(writer);
+    writer.writeVarInt(closeMillisByStart.size());
     closeMillisByStart.forEach((start, millis) -> writer.writeVarLong(start).writeVarLong(millis));
-    writer.writeList(provisionalCounts.values(), StepCount::writeTo).writeVarLong(checkMillis);
+    provisionalCounts.writeTo(writer);
+    writer.writeVarLong(checkMillis);
     writer.writeVarLong(sealedMillis).writeBoolean(isStarted);
     writer.writeVarLong(lostStartMillis).writeVarLong(lostEndMillis).writeVarLong(lateCount);
     writer.writeVarLong(latestDelayMillis);

@@ -18,7 +18,11 @@ public record MirrorStep(boolean isRestart, List<Part> parts, MirrorPosition pos
   private static final int MAX_PART_COUNT = 64;
 
   /** One chunk of the segment that ends at {@code endMillis}. */
-  public record Part(long chunkId, long endMillis) {}
+  public record Part(long chunkId, int length, long endMillis) {}
+
+  public long getByteCount() {
+    return parts.stream().mapToLong(Part::length).sum();
+  }
 
   /** Returns whether {@code table} has a version that a mirror at {@code position} lacks. */
   public static boolean isDue(TableLog table, MirrorPosition position) {
@@ -59,7 +63,7 @@ public record MirrorStep(boolean isRestart, List<Part> parts, MirrorPosition pos
               false, parts, new MirrorPosition(minMillis, completeMillis, chunk.chunkId()));
         }
         if (!isSkipping) {
-          parts.add(new Part(chunk.chunkId(), segment.endMillis()));
+          parts.add(new Part(chunk.chunkId(), chunk.length(), segment.endMillis()));
           byteCount += chunk.length();
         }
       }

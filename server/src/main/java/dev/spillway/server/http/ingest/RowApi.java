@@ -13,24 +13,33 @@ import dev.spillway.server.http.protocol.Quota;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** {@code GET /v1/tables/{name}/rows}, and how a request names a row of a keyed table. */
 public final class RowApi {
   public static final String KEY_PREFIX = "key.";
   private static final int MAX_PENDING_READS = 4096;
 
+  private static final Duration MEMORY_TIMEOUT = Duration.ofSeconds(5);
+
   private final NodeService node;
+  private final RowMemory memory;
+  private final Executor virtualThreads;
   private final Quota pendingReads = new Quota(MAX_PENDING_READS);
 
   /** A valid key, as a JSON object and in its stored form. */
   record RowKey(String json, String storedText) {}
 
-  public RowApi(NodeService node) {
+  /** {@code maxRowBytes} limits the long rows that are read and not yet sent. */
+  public RowApi(NodeService node, long maxRowBytes, Executor virtualThreads) {
+    memory = new RowMemory(maxRowBytes);
+    this.virtualThreads = virtualThreads;
     this.node = node;
   }
 
@@ -42,9 +51,46 @@ public final class RowApi {
     if (!pendingReads.tryAcquire(1)) {
       throw ApiException.forOverload(MAX_PENDING_READS + " reads of rows are waiting");
     }
-    return node.readRow(table.id(), key.storedText)
+    RowMemory.Reservation reservation = memory.createReservation();
+    return readRow(table.id(), key, reservation, System.nanoTime() + MEMORY_TIMEOUT.toNanos())
         .whenComplete((_, _) -> pendingReads.release(1))
-        .thenApplyAsync(row -> createResponse(table, key, row), request.getEventLoop());
+        .thenApplyAsync(row -> createResponse(table, key, row), request.getEventLoop())
+        .thenApply(
+            response ->
+                reservation.isGranted()
+                    ? response.withReservedContent(reservation::release)
+                    : response)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                reservation.release();
+              }
+            });
+  }
+
+  /** A row without memory is not decoded. It is read again once its length has been granted. */
+  private CompletableFuture<Optional<String>> readRow(
+      int tableId, RowKey key, RowMemory.Reservation reservation, long deadlineNanos) {
+    return node.readRow(tableId, key.storedText, reservation::tryReserve)
+        .thenCompose(
+            row ->
+                reservation.isDenied()
+                    ? CompletableFuture.runAsync(
+                            () -> awaitMemory(reservation, deadlineNanos), virtualThreads)
+                        .thenCompose(_ -> readRow(tableId, key, reservation, deadlineNanos))
+                    : CompletableFuture.completedFuture(row));
+  }
+
+  private static void awaitMemory(RowMemory.Reservation reservation, long deadlineNanos) {
+    try {
+      if (!reservation.awaitGrant(deadlineNanos - System.nanoTime())) {
+        throw ApiException.forOverload(
+            "the unsent rows of other reads have held the node's memory for %d s"
+                .formatted(MEMORY_TIMEOUT.toSeconds()));
+      }
+    } catch (InterruptedException e) {
+      throw ApiException.from(e);
+    }
   }
 
   /** The read has brought this node's catalog up to date, which can have further columns. */

@@ -1,6 +1,7 @@
 package dev.spillway.server.http.protocol;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.spillway.log.OverloadException;
 import dev.spillway.log.UnavailableException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.concurrent.CompletionException;
@@ -54,6 +55,7 @@ public final class ApiException extends RuntimeException {
     return switch (unwrap(failure)) {
       case ApiException e -> e;
       case UnavailableException e -> forUnavailableNode(String.valueOf(e.getMessage()));
+      case OverloadException e -> forOverload(String.valueOf(e.getMessage()));
       case TimeoutException _ -> forUnavailableNode("the node timed out; retry on another node");
       case InterruptedException _, RejectedExecutionException _ ->
           forUnavailableNode("the node is shutting down");

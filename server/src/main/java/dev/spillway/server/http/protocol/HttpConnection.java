@@ -265,6 +265,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     server.pendingRequestCount.decrementAndGet();
     server.recordResponse(routePath, response.status, System.nanoTime() - requestStartNanos);
     if (state != State.RESPONDING) {
+      response.releaseContent();
       return;
     }
     boolean isChunkable = head.protocolVersion().equals(HttpVersion.HTTP_1_1);
@@ -286,6 +287,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       scheduleClose(context, server.limits.idleTimeout());
       sent = sendComplete(context, EventStreams.adaptError(head, response), keepAlive);
     }
+    sent.addListener(_ -> response.releaseContent());
     sent.addListener(result -> finishResponse(context, keepAlive && result.isSuccess()));
   }
 
@@ -301,7 +303,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 scheduleClose(context, server.limits.idleTimeout());
               }
             });
-    if (!sent.isDone()) {
+    if (!sent.isDone() && response.onSent == null) {
       unsentBytes = response.content.length;
       reportHeldBytes();
     }

@@ -25,6 +25,9 @@ public final class Response {
   final byte[] content;
   final @Nullable BodyWriter bodyWriter;
 
+  /** Present if the content counts in a quota of its handler instead of the connections' memory. */
+  @Nullable Runnable onSent;
+
   private Response(int status, String type, byte[] content, @Nullable BodyWriter bodyWriter) {
     this.status = status;
     this.content = content;
@@ -61,6 +64,18 @@ public final class Response {
 
   boolean isEventStream() {
     return headers.contains(HttpHeaderNames.CONTENT_TYPE, EventStreams.MEDIA_TYPE, false);
+  }
+
+  /** Runs {@code release} once the content is written or its connection has closed. */
+  public Response withReservedContent(Runnable release) {
+    onSent = release;
+    return this;
+  }
+
+  void releaseContent() {
+    if (onSent != null) {
+      onSent.run();
+    }
   }
 
   public Response withHeader(CharSequence name, String value) {

@@ -56,7 +56,10 @@ public final class RowReader implements Client {
                             .thenCompose(
                                 _ ->
                                     node.getTableReader()
-                                        .readRow(Schema.KEYED_TABLE_ID, Integer.toString(product))),
+                                        .readRow(
+                                            Schema.KEYED_TABLE_ID,
+                                            Integer.toString(product),
+                                            _ -> true)),
                     row -> {
                       world.history().record(checker -> checker.onRowRead(readId, product, row));
                       if (isFinal) {

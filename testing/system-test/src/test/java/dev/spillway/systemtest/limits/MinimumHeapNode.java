@@ -29,11 +29,24 @@ final class MinimumHeapNode implements AutoCloseable {
   private final ManualCluster cluster;
 
   MinimumHeapNode(Path directory) throws IOException {
+    this(directory, "-Xmx768m");
+  }
+
+  private MinimumHeapNode(Path directory, String heapOptions) throws IOException {
     cluster = new ManualCluster(directory, 1);
-    cluster.setVariable("SPILLWAY_JAVA_OPTS", "-Xmx768m -XX:ActiveProcessorCount=2");
+    cluster.setVariable("SPILLWAY_JAVA_OPTS", heapOptions + " -XX:ActiveProcessorCount=2");
     cluster.setSetting("router.max-workers", 0);
     cluster.setSetting("http.max-connections", MAX_CONNECTION_COUNT);
     cluster.startNode(0);
+  }
+
+  /** The limits follow the heap, so a test passes them with a third of the input. */
+  static MinimumHeapNode startWithThirdOfHeap(Path directory) throws IOException {
+    return new MinimumHeapNode(directory, "-Xmx256m -Xmn64m");
+  }
+
+  static void awaitTime(Instant time) {
+    await().until(() -> Instant.now().isAfter(time));
   }
 
   /** Joins the texts of the indexes from 0 to {@code count}, exclusive. */
@@ -84,7 +97,7 @@ final class MinimumHeapNode implements AutoCloseable {
   void deployScript(String script) throws IOException {
     JsonNode effectiveTime = parseSuccess(sendScript(script)).required("effective_time");
     if (!effectiveTime.isNull()) {
-      await().until(() -> Instant.now().isAfter(Instant.parse(effectiveTime.asText())));
+      awaitTime(Instant.parse(effectiveTime.asText()));
     }
   }
 
