@@ -2,10 +2,6 @@ package dev.spillway.server.http.results;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.stream.IntStream;
@@ -32,16 +28,11 @@ final class DeadLetterPayloads {
 
   private static ByteBuffer truncatePayload(RowSet rows, int row, int maxLength) {
     ByteBuffer json = rows.getRow(row).slice();
-    int start;
-    try (JsonParser parser = rows.createParser(row)) {
-      if (!RowSet.skipToValue(parser, "payload") || !parser.hasToken(JsonToken.VALUE_STRING)) {
-        return json;
-      }
-      start = (int) parser.currentTokenLocation().getByteOffset() + 1;
-    } catch (IOException e) {
-      throw new UncheckedIOException("dead letter " + row + " is not a JSON object", e);
+    int start = rows.findValueOffset(row, "payload");
+    if (start < 0 || json.get(start) != '"') {
+      return json;
     }
-    int keptEnd = skipCodePoints(json, start, maxLength);
+    int keptEnd = skipCodePoints(json, start + 1, maxLength);
     int end = skipCodePoints(json, keptEnd, Integer.MAX_VALUE);
     if (keptEnd == end) {
       return json;

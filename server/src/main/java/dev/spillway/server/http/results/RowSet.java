@@ -161,51 +161,26 @@ final class RowSet {
 
   /** Returns the offset of the value of {@code column} in its row, or -1 if there is none. */
   int findValueOffset(int row, String column) {
-    try (JsonParser parser = createParser(row)) {
-      return skipToValue(parser, column) ? (int) parser.currentTokenLocation().getByteOffset() : -1;
-    } catch (IOException e) {
-      throw new UncheckedIOException("result row " + row + " is not a JSON object", e);
-    }
+    int start = RowMembers.findValue(json, getStart(row), rowEnds[row], column);
+    return start < 0 ? -1 : start - getStart(row);
   }
 
   /** Returns nothing if the value's text has more than {@code maxBytes}. */
   Optional<ColumnValue> readValue(int row, String column, long maxBytes) {
-    try (JsonParser parser = createParser(row)) {
-      if (!skipToValue(parser, column)) {
-        return Optional.of(ColumnValue.NULL);
-      }
-      return getLength(row) > maxBytes && measureValue(row, column) > maxBytes
-          ? Optional.empty()
-          : Optional.of(ColumnValue.readFrom(parser));
+    int start = RowMembers.findValue(json, getStart(row), rowEnds[row], column);
+    if (start < 0) {
+      return Optional.of(ColumnValue.NULL);
+    }
+    int length = RowMembers.skipValue(json, start) - start;
+    if (length > maxBytes) {
+      return Optional.empty();
+    }
+    try (JsonParser parser = Json.FACTORY.createParser(json, start, length)) {
+      parser.nextToken();
+      return Optional.of(ColumnValue.readFrom(parser));
     } catch (IOException e) {
       throw new UncheckedIOException("result row " + row + " is not a JSON object", e);
     }
-  }
-
-  private long measureValue(int row, String column) throws IOException {
-    try (JsonParser parser = createParser(row)) {
-      skipToValue(parser, column);
-      long start = parser.currentTokenLocation().getByteOffset();
-      parser.nextToken();
-      return parser.currentTokenLocation().getByteOffset() - start;
-    }
-  }
-
-  JsonParser createParser(int row) throws IOException {
-    return Json.FACTORY.createParser(json, getStart(row), getLength(row));
-  }
-
-  /** Moves a new {@code parser} to the value of {@code column}. Returns false if there is none. */
-  static boolean skipToValue(JsonParser parser, String column) throws IOException {
-    parser.nextToken();
-    for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-      parser.nextToken();
-      if (name.equals(column)) {
-        return true;
-      }
-      parser.skipChildren();
-    }
-    return false;
   }
 
   int getStart(int row) {
