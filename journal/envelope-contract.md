@@ -23,4 +23,4 @@ A first version searched `before` and `after` only in a complete Debezium envelo
 
 ## Cost
 
-`{"id":"e","order":{"product_id":8,"quantity":3}}` was refused, and now counts with NULLs. `EnvelopeTest` has the contract, and `JsonDecoderTest` compares it with a second implementation.
+`{"id":"e","order":{"product_id":8,"quantity":3}}` was refused, and now counts with NULLs. Feature level 2 names more envelopes: see [that bug](bugs/segment-envelope-counts-as-nulls.md). `EnvelopeTest` has the contract, and `JsonDecoderTest` compares it with a second implementation.

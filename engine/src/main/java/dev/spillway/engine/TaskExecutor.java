@@ -126,7 +126,8 @@ public final class TaskExecutor {
     vectorCount = countVectors(plan);
     vectorCapacity = Math.clamp(MAX_VECTOR_VALUE_COUNT / vectorCount, 1, VECTOR_CAPACITY);
     origins = new RecordOrigins(arena, vectorCapacity);
-    changes = plan.table().isKeyed() ? new ChangeDecoder(plan.table(), arena) : null;
+    changes =
+        plan.table().isKeyed() ? new ChangeDecoder(plan.table(), arena, plan.featureLevel()) : null;
     if (changes != null) {
       reader.enableKeys();
     }
@@ -180,7 +181,7 @@ public final class TaskExecutor {
         new ColumnReader(
             columns,
             epochUnit,
-            new JsonDecoder(arena, compilerThread),
+            createDecoder(compilerThread),
             origins,
             inputs ->
                 new ExpressionCompiler(
@@ -192,11 +193,17 @@ public final class TaskExecutor {
           new ColumnReader(
               columns.subList(0, earlier.columnCount()),
               epochUnit,
-              new JsonDecoder(arena, compilerThread),
+              createDecoder(compilerThread),
               origins,
               inputs -> first.compiler.createSibling(vectorCapacity, inputs, null)));
     }
     return readers;
+  }
+
+  private JsonDecoder createDecoder(@Nullable Executor compilerThread) {
+    JsonDecoder decoder = new JsonDecoder(arena, compilerThread);
+    decoder.setFeatureLevel(plan.featureLevel());
+    return decoder;
   }
 
   private static long countVectors(TablePlan plan) {

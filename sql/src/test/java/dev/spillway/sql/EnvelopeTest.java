@@ -2,6 +2,7 @@ package dev.spillway.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.EarlierColumns;
 import dev.spillway.engine.plan.TablePlan;
@@ -33,6 +34,12 @@ class EnvelopeTest {
       {'id':'e','TopicArn':'a','Message':'{\\'product\\':8}'} --> JSON_VALUE
       {'id':'e','receiptHandle':'a','body':'{\\'product\\':8}'} --> JSON_VALUE
       {'id':'e','payload':{'product':8}} --> declare payload as a ROW
+      {'id':'e','type':'track','event':'Ordered','properties':{'product':8}} --> declare properties as a ROW
+      {'id':'e','type':'identify','messageId':'m','traits':{'region':'eu'}} --> declare traits as a ROW
+      {'id':'e','writeKey':'w','batch':[{'properties':{'product':8}}]} --> declare batch as an ARRAY
+      {'id':'e','event_type':'a','event_properties':{'product':8}} --> declare event_properties as a ROW
+      {'id':'e','subscription':'s','message':{'data':'eyJwcm9kdWN0Ijo4fQ=='}} --> its member message has data.product
+      {'id':'e','operationType':'insert','fullDocument':{'product':8}} --> declare fullDocument as a ROW
       {'specversion':'1.0','id':'e','region':'eu','data':{'product':8}} --> declare data as a ROW
       {'id':'e','schema':{},'payload':{'product':8}} --> declare payload as a ROW
       {'Message':'{\\'product\\':8}'} --> JSON_VALUE
@@ -66,6 +73,7 @@ class EnvelopeTest {
         "{'product':8,'events':[{'id':1,'quantity':2}],'after':{'region':'eu'}}",
         "{'product':8,'context':{'data':{'id':'s','region':'eu'}}}",
         "{'product':8,'op':'m','source':{'page':1}}",
+        "{'product':8,'event':'a','properties':{'product':7},'context':{'region':'eu'}}",
         "{'product':8,'quantity':null,'data':{'product':7,'quantity':1}}",
         "{'product':8,'op':'u','before':3,'after':5}",
         "{'product':8,'op':'d','source':{'page':1}}",
@@ -214,7 +222,20 @@ class EnvelopeTest {
     }
   }
 
+  @Test
+  void firstFeatureLevelCountsAnEnvelopeThatItDoesNotKnow() {
+    String record = "{'id':'e','event':'Ordered','properties':{'product':8}}";
+
+    assertThat(runView(COLUMNS, "COUNT(*)", record, Release.FIRST_LEVEL).finishView(0).rows())
+        .containsExactly("{\"x\":1}");
+  }
+
   private static LocalPipeline runView(String columns, String aggregate, String record) {
+    return runView(columns, aggregate, record, Release.CURRENT.maxLevel());
+  }
+
+  private static LocalPipeline runView(
+      String columns, String aggregate, String record, int featureLevel) {
     Catalog catalog =
         Fixtures.PLANNER.apply(
             Catalog.EMPTY,
@@ -222,7 +243,7 @@ class EnvelopeTest {
                 "CREATE TABLE events (%s, arrival AS PROCTIME()); CREATE VIEW totals AS SELECT %s AS x FROM $windows $group"
                     .formatted(columns, aggregate)));
     return new LocalPipeline(
-        catalog.getTablePlan(catalog.tables().getFirst()),
+        catalog.getTablePlan(catalog.tables().getFirst()).withFeatureLevel(featureLevel),
         LocalPipeline.encode(List.of(record.replace('\'', '"'))),
         0);
   }

@@ -275,4 +275,49 @@ class KeyedTableTest {
     assertThat(Fixtures.PLANNER.explain(catalog, "t"))
         .contains("keyed by [id], format debezium-json", "compaction");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      ARRAY<INT> | [1,'lamps'] | column v: element 2: 'lamps' is not a number
+      MAP<STRING, INT> | {'a':1.5} | column v: element 1: expected INT
+      ARRAY<ROW<t ARRAY<DATE>>> | [{},{'t':[true]}] | element 2: member t: element 1: expected DATE
+      ROW<m MAP<STRING, ROW<n INT>>> | {'m':{'a':7}} | column v.m: element 1: expected ROW
+      """)
+  void elementOfAnotherTypeChangesNothing(String type, String value, String expectedReason) {
+    LocalTable table =
+        new LocalTable("(id INT PRIMARY KEY NOT ENFORCED, v " + type + ")")
+            .write("{'id':1}", "{'id':1,'v':" + value + "}");
+
+    assertThat(table.findRow("{'id':1}")).isEqualTo("{'id':1,'v':null}");
+    assertThat(table.getDeadLetters()).singleElement().asString().contains(expectedReason);
+  }
+
+  @Test
+  void elementsAreStoredInTheFormOfTheirType() {
+    LocalTable table =
+        new LocalTable(
+                "(id INT PRIMARY KEY NOT ENFORCED, days ARRAY<DATE>, offers MAP<STRING, ROW<sku STRING, due DATE>>)"
+                    + DEBEZIUM)
+            .write(
+                "{'op':'c','after':{'id':1,'days':[20001, null],'offers':{'a':{'SKU':7,'due':-1,'cost':3}}}}");
+
+    assertThat(table.findRow("{'id':1}"))
+        .isEqualTo(
+            "{'id':1,'days':['2024-10-05',null],'offers':{'a':{'sku':'7','due':'1969-12-31'}}}");
+  }
+
+  @Test
+  void firstFeatureLevelKeepsItsDeadLetters() {
+    LocalTable table =
+        new LocalTable("(id INT PRIMARY KEY NOT ENFORCED, v ARRAY<INT>, t TIMESTAMP(3))", 1)
+            .write("{'id':1,'v':['a'],'t':'9999-12-31T23:00-05'}", "{'id':1,'t':'+10000-01-01'}");
+
+    assertThat(table.findRow("{'id':1}"))
+        .isEqualTo("{'id':1,'v':['a'],'t':'+10000-01-01T04:00:00Z'}");
+    assertThat(table.getDeadLetters()).hasSize(1);
+  }
 }

@@ -3,7 +3,6 @@ package dev.spillway.engine.expression;
 import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.json.CollectionIndex;
 import dev.spillway.engine.json.JsonCursor;
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.ScalarFunction;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.DataException;
@@ -70,17 +69,9 @@ final class JsonFunctions {
     }
   }
 
-  /** Names match as for columns: in another case only if no other field could be meant. */
-  static boolean ignoresCase(DataType rowType, String fieldName) {
-    return rowType.fields().stream()
-            .filter(field -> field.name().equalsIgnoreCase(fieldName))
-            .count()
-        == 1;
-  }
-
   private RowFunction bindField() {
     String name = arguments[1].getString(0);
-    boolean ignoresCase = ignoresCase(arguments[0].type, name);
+    boolean ignoresCase = arguments[0].type.ignoresCaseOf(name);
     return row -> {
       long object = arguments[0].values[row];
       long value = cursor.findMember(object, arguments[1].values[row]);

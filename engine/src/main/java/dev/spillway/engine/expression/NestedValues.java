@@ -1,46 +1,17 @@
 package dev.spillway.engine.expression;
 
-import dev.spillway.engine.json.CollectionCursor;
 import dev.spillway.engine.json.JsonOutput;
-import dev.spillway.engine.plan.DataType;
-import dev.spillway.engine.plan.EpochUnit;
-import dev.spillway.engine.plan.TypeKind;
+import dev.spillway.engine.json.NestedValueWriter;
 import dev.spillway.engine.vector.ByteArena;
-import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
-import java.util.List;
 
-/**
- * Writes a nested value as a column of a result. Its input text cannot be copied, because that can
- * have members which the table does not declare, and values in other forms than their type's.
- */
+/** The functions that give a nested value the form of a result's column. */
 final class NestedValues {
-  private static final int MAX_TEXT_BYTES = 16 << 20;
-
-  /** Holds each value of this level in turn. */
-  private final ValueVector value;
-
-  private final CollectionCursor cursor;
-
-  /** The writers of the next level: one for each field of the type. */
-  private final List<NestedValues> fieldWriters;
-
-  private final List<Boolean> ignoresCaseByField;
-
-  private NestedValues(DataType type, ByteArena arena, EpochUnit epochUnit) {
-    value = new ValueVector(type, arena, 1, epochUnit);
-    cursor = new CollectionCursor(arena);
-    fieldWriters =
-        type.fields().stream()
-            .map(field -> new NestedValues(field.type(), arena, epochUnit))
-            .toList();
-    ignoresCaseByField =
-        type.fields().stream().map(field -> JsonFunctions.ignoresCase(type, field.name())).toList();
-  }
+  private NestedValues() {}
 
   /** Binds FORMAT_NESTED. */
   static RowFunction bindFormat(ValueVector argument, ValueVector result) {
-    NestedValues writer = new NestedValues(result.type, result.arena, argument.epochUnit);
+    NestedValueWriter writer = new NestedValueWriter(result.type, result.arena, argument.epochUnit);
     ByteArena text = new ByteArena(64);
     return row -> {
       text.clearAndTrim();
@@ -56,82 +27,12 @@ final class NestedValues {
       text.clearAndTrim();
       text.appendByte('{');
       for (int index = 0; index < members.length; index++) {
-        appendName(text, index, result.type.fields().get(index).name());
+        NestedValueWriter.appendName(text, index, result.type.fields().get(index).name());
         JsonOutput.appendValue(text, members[index], row);
-        checkLength(text);
+        NestedValueWriter.checkLength(text);
       }
       text.appendByte('}');
       result.setRaw(row, result.arena.append(text, text.getSliceFrom(0)));
     };
-  }
-
-  /** {@code json} is a slice of the arena, or negative for a missing member. */
-  private void appendValue(ByteArena text, long json) {
-    int arenaSize = value.arena.getSize();
-    try {
-      cursor.decode(json, value, 0);
-      if (value.isAbsent(0) || !value.type.kind().isJsonText()) {
-        JsonOutput.appendValue(text, value, 0);
-      } else if (value.type.kind() == TypeKind.ELEMENT_ROW) {
-        appendFields(text, json);
-      } else {
-        appendElements(text, json);
-      }
-    } finally {
-      // Releases the unescaped copies of strings.
-      value.arena.setSize(arenaSize);
-    }
-    checkLength(text);
-  }
-
-  private void appendFields(ByteArena text, long object) {
-    text.appendByte('{');
-    for (int index = 0; index < fieldWriters.size(); index++) {
-      String name = value.type.fields().get(index).name();
-      long member = cursor.findMember(object, name);
-      if (member < 0 && ignoresCaseByField.get(index)) {
-        member = cursor.findMemberIgnoringCase(object, name);
-      }
-      appendName(text, index, name);
-      try {
-        fieldWriters.get(index).appendValue(text, member);
-      } catch (DataException e) {
-        throw new DataException("member " + name + ": " + e.getReason());
-      }
-    }
-    text.appendByte('}');
-  }
-
-  private void appendElements(ByteArena text, long collection) {
-    boolean isMap = value.type.kind() == TypeKind.MAP;
-    text.appendByte(isMap ? '{' : '[');
-    cursor.open(collection);
-    for (int index = 0; cursor.advance(); index++) {
-      if (isMap) {
-        appendName(text, index, value.arena.getString(cursor.getName()));
-      } else if (index > 0) {
-        text.appendByte(',');
-      }
-      try {
-        fieldWriters.getFirst().appendValue(text, cursor.getValue());
-      } catch (DataException e) {
-        throw new DataException("element " + (index + 1) + ": " + e.getReason());
-      }
-    }
-    text.appendByte(isMap ? '}' : ']');
-  }
-
-  private static void appendName(ByteArena text, int memberIndex, String name) {
-    if (memberIndex > 0) {
-      text.appendByte(',');
-    }
-    JsonOutput.appendString(text, name);
-    text.appendByte(':');
-  }
-
-  private static void checkLength(ByteArena text) {
-    if (text.getSize() > MAX_TEXT_BYTES) {
-      throw new DataException("the value exceeds " + MAX_TEXT_BYTES + " bytes as JSON");
-    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.EpochUnit;
@@ -11,6 +12,7 @@ import dev.spillway.engine.vector.ValueVector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes a record of a keyed table into its change: a key, and that key's new row or its deletion.
@@ -36,6 +38,10 @@ public final class ChangeDecoder {
   private final byte[][] names;
   private final ValueVector[] vectors;
   private final ValueVector[] keyVectors;
+
+  /** For each ARRAY or MAP column. Level 1 stores their text unchecked. */
+  private final @Nullable NestedValueWriter[] collectionWriters;
+
   private final DataType eventType;
   private final ByteArena text = new ByteArena(256);
   private long key;
@@ -44,7 +50,7 @@ public final class ChangeDecoder {
   private boolean isKeyRaw;
 
   /** {@code table} must have a primary key. */
-  public ChangeDecoder(TableDefinition table, ByteArena arena) {
+  public ChangeDecoder(TableDefinition table, ByteArena arena, int featureLevel) {
     this.arena = arena;
     cursor = new JsonCursor(arena);
     keys = new KeyDecoder(table, arena);
@@ -53,16 +59,35 @@ public final class ChangeDecoder {
     columns = table.columns();
     names = RowText.encodeNames(columns);
     decoder = new JsonDecoder(arena, (Executor) null);
+    decoder.setFeatureLevel(featureLevel);
     decoder.declareColumns(columns);
     vectors = bindColumns(columns, table.epochUnit());
     keyVectors = bindColumns(table.listKeyColumns(), table.epochUnit());
     if (isDebezium) {
       Arrays.stream(vectors).forEach(ValueVector::enableEpochDays);
     }
+    collectionWriters = new NestedValueWriter[vectors.length];
+    if (featureLevel == Release.FIRST_LEVEL) {
+      Arrays.stream(vectors).forEach(ValueVector::refuseSignedYears);
+      keys.refuseSignedYears();
+    } else {
+      Arrays.setAll(collectionWriters, index -> createCollectionWriter(vectors[index]));
+    }
     DataType rowType = decoder.getRoot().createRowType();
     eventType =
         DataType.elementRow(
             List.of(new DataType.Field("before", rowType), new DataType.Field("after", rowType)));
+  }
+
+  private @Nullable NestedValueWriter createCollectionWriter(ValueVector column) {
+    if (!column.type.kind().isJsonText()) {
+      return null;
+    }
+    NestedValueWriter writer = new NestedValueWriter(column.type, arena, column.epochUnit);
+    if (isDebezium) {
+      writer.enableEpochDays();
+    }
+    return writer;
   }
 
   private ValueVector[] bindColumns(List<Column> bound, EpochUnit epochUnit) {
@@ -120,7 +145,7 @@ public final class ChangeDecoder {
     }
     key = keys.appendKey(keyVectors);
     text.clearAndTrim();
-    RowText.appendRow(text, columns, names, vectors);
+    RowText.appendRow(text, columns, names, vectors, collectionWriters);
     if (text.getSize() > MAX_ROW_BYTES) {
       throw new DataException("the row exceeds " + MAX_ROW_BYTES + " bytes");
     }

@@ -55,6 +55,10 @@ final class Envelope {
     wrapperCheck = new WrapperCheck(arena, root);
   }
 
+  void setFeatureLevel(int level) {
+    wrapperCheck.setFeatureLevel(level);
+  }
+
   /** Sets the flags of the table's top-level columns, once all are declared. */
   void flagColumns() {
     boolean hasOrdinaryColumn =

@@ -94,6 +94,11 @@ public final class JsonDecoder {
     nestedColumnName.flags = JsonMember.ENVELOPE_MARKER;
   }
 
+  /** Selects the rules of a lower level than the highest. Call it before the first decode. */
+  public void setFeatureLevel(int level) {
+    envelope.setFeatureLevel(level);
+  }
+
   /**
    * Declares all columns of the table, bound or not, so that no view's values depend on which
    * columns other views read. Call it before the first decode.

@@ -46,6 +46,11 @@ public final class KeyDecoder {
                 .toList());
   }
 
+  /** See {@link ValueVector#refuseSignedYears}. */
+  void refuseSignedYears() {
+    Arrays.stream(vectors).forEach(ValueVector::refuseSignedYears);
+  }
+
   /** Returns the stored text of the key that the JSON object {@code json} names. */
   public static String decodeKey(TableDefinition table, String json) {
     ByteArena arena = new ByteArena(0);

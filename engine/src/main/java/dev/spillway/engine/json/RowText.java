@@ -3,18 +3,21 @@ package dev.spillway.engine.json;
 import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stored form of the rows and keys of a keyed table.
  *
  * <p>A row is a JSON object of its columns that are not NULL, so it stays valid when columns are
  * added or reordered. A key is its JSON values with commas between them, such as {@code 7,"eu"}.
- * Equal keys have equal texts. Both have only values of the declared types.
+ * Equal keys have equal texts. Both have only values of the declared types, apart from the elements
+ * of a row that feature level 1 has stored.
  */
 public final class RowText {
   private RowText() {}
@@ -48,24 +51,45 @@ public final class RowText {
     return name.toArray();
   }
 
-  /** Appends the first row of {@code vectors}, which are those of {@code columns}. */
+  /**
+   * Appends the first row of {@code vectors}, which are those of {@code columns}.
+   *
+   * @param writers by column; a value without one is copied
+   * @throws DataException if an element does not have its type
+   */
   static void appendRow(
-      ByteArena output, List<Column> columns, byte[][] names, ValueVector[] vectors) {
+      ByteArena output,
+      List<Column> columns,
+      byte[][] names,
+      ValueVector[] vectors,
+      @Nullable NestedValueWriter[] writers) {
     output.appendByte('{');
     int depth = 1;
     for (int index = 0; index < vectors.length; index++) {
       // The members of a ROW that is NULL are NULL too.
       if (!vectors[index].isAbsent(0)) {
         depth = startMember(output, columns.get(index), names[index], depth);
+        NestedValueWriter writer = writers[index];
         if (vectors[index].type.kind() == TypeKind.ROW) {
           output.appendByte('{');
           depth++;
+        } else if (writer != null) {
+          appendCollection(output, columns.get(index), writer, vectors[index].values[0]);
         } else {
           JsonOutput.appendValue(output, vectors[index], 0);
         }
       }
     }
     closeObjects(output, depth);
+  }
+
+  private static void appendCollection(
+      ByteArena output, Column column, NestedValueWriter writer, long json) {
+    try {
+      writer.appendValue(output, json);
+    } catch (DataException e) {
+      throw new DataException("column " + column.getName() + ": " + e.getReason());
+    }
   }
 
   /** Returns a stored row with all of {@code columns}, in their order and with their NULLs. */

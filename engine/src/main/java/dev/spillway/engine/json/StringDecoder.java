@@ -2,6 +2,7 @@ package dev.spillway.engine.json;
 
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
+import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.Timestamps;
 import dev.spillway.engine.vector.ValueVector;
 
@@ -28,8 +29,14 @@ final class StringDecoder {
     byte[] bytes = vector.arena.getArray();
     int start = ByteArena.getOffset(text);
     int end = start + ByteArena.getLength(text);
-    return EpochNumbers.isQuotedNumber(bytes, start, end, vector.epochUnit)
-        ? EpochNumbers.convertQuotedNumber(vector.arena.getString(text), vector)
-        : Timestamps.parse(bytes, start, end, vector.type.kind());
+    if (EpochNumbers.isQuotedNumber(bytes, start, end, vector.epochUnit)) {
+      return EpochNumbers.convertQuotedNumber(vector.arena.getString(text), vector);
+    }
+    long millis = Timestamps.parse(bytes, start, end, vector.type.kind());
+    if (vector.refusesSignedYears()
+        && !Character.isDigit(vector.arena.getString(text).strip().charAt(0))) {
+      throw new DataException("a year with a sign needs feature level 2; run 'spillway upgrade'");
+    }
+    return millis;
   }
 }

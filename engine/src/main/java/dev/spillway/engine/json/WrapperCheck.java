@@ -1,5 +1,6 @@
 package dev.spillway.engine.json;
 
+import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.TypeKind;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.Bytes;
@@ -49,6 +50,23 @@ final class WrapperCheck {
           "receipthandle",
           List.of("body"));
 
+  /**
+   * As {@link #BODY_NAMES_BY_SIGNATURE}, from feature level 2: Segment, Mixpanel, PostHog,
+   * Amplitude, Pub/Sub, Splunk, and the change streams of MongoDB and DynamoDB. A column with the
+   * name of such a body is never ambiguous.
+   */
+  private static final Map<String, List<String>> FURTHER_BODY_NAMES_BY_SIGNATURE =
+      Map.of(
+          "event", List.of("properties"),
+          "messageid", List.of("properties", "traits"),
+          "anonymousid", List.of("properties", "traits"),
+          "writekey", List.of("properties", "traits", "batch"),
+          "event_type", List.of("event_properties"),
+          "subscription", List.of("message"),
+          "sourcetype", List.of("event"),
+          "operationtype", List.of("fulldocument"),
+          "eventsource", List.of("dynamodb"));
+
   private static final Set<String> ENVELOPE_BODY_NAMES = listEnvelopeBodyNames();
 
   /** The base64 encoding of a brace, a quote and a letter starts with "eyJ". */
@@ -60,9 +78,15 @@ final class WrapperCheck {
   /** The columns that the current record has, in lower case. */
   private final Set<String> presentColumns = new HashSet<>();
 
+  private boolean hasFurtherEnvelopes = true;
+
   WrapperCheck(ByteArena arena, JsonMember root) {
     this.arena = arena;
     this.root = root;
+  }
+
+  void setFeatureLevel(int level) {
+    hasFurtherEnvelopes = level > Release.FIRST_LEVEL;
   }
 
   private static Set<String> listEnvelopeBodyNames() {
@@ -83,11 +107,15 @@ final class WrapperCheck {
   void checkRecord(long record) {
     presentColumns.clear();
     Set<String> envelopeBodyNames = new HashSet<>();
+    Set<String> otherBodyNames = new HashSet<>(GENERIC_BODY_NAMES);
     JsonCursor cursor = new JsonCursor(arena);
     cursor.open(record);
     while (cursor.advance()) {
       String name = JsonMember.foldCase(arena.getString(cursor.getName()));
       envelopeBodyNames.addAll(BODY_NAMES_BY_SIGNATURE.getOrDefault(name, List.of()));
+      if (hasFurtherEnvelopes) {
+        otherBodyNames.addAll(FURTHER_BODY_NAMES_BY_SIGNATURE.getOrDefault(name, List.of()));
+      }
       if (root.hasColumn(name)) {
         presentColumns.add(name);
       }
@@ -103,7 +131,7 @@ final class WrapperCheck {
         }
       } else if (presentColumns.isEmpty()
           || isEnvelopeBody
-          || GENERIC_BODY_NAMES.contains(foldedName)) {
+          || otherBodyNames.contains(foldedName)) {
         String path = findMissingColumn(cursor.getValue(), 1);
         if (path != null) {
           throw createException(name, cursor.getValue(), path);

@@ -59,6 +59,11 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> fiel
     return fields.getFirst().type();
   }
 
+  /** Names match as for columns: in another case only if no other field could be meant. */
+  public boolean ignoresCaseOf(String fieldName) {
+    return fields.stream().filter(field -> field.name().equalsIgnoreCase(fieldName)).count() == 1;
+  }
+
   public void writeTo(WireWriter writer) {
     writer.writeEnum(kind);
     writer.writeVarInt(precision);
