@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Writes an archive of {@link UpgradeIT} with a built checkout of a release:
+ * Writes the archives of {@link UpgradeIT} with a built checkout of a release:
  *
  * <pre>
  * mvn -pl testing/system-test -am verify -Dtest=none -Dit.test=ReleasedDataWriter -Dspillway.home=CHECKOUT -Dupgrade.release=0.2.0
@@ -144,13 +144,41 @@ class ReleasedDataWriter {
       recording.pendingRows().put(view, client.readRows(view));
       OrderClient.JSON.writeValue(
           directory.resolve("archive").resolve(OrderClient.RECORDING_FILE).toFile(), recording);
-      runShell(
-          "cd archive && tar -czf ../data.tar.gz --owner=0 --group=0 --exclude=pid --exclude='executor*' *");
-      Files.copy(
-          directory.resolve("data.tar.gz"),
-          OrderClient.getArchive(release),
-          StandardCopyOption.REPLACE_EXISTING);
+      packArchive(release);
     }
+  }
+
+  /** Needs release 0.7.0 or later, which has every kind of view in state.sql. */
+  @Test
+  void writeStateArchive() throws Exception {
+    try (LocalCluster cluster =
+            OrderClient.defineCluster(directory)
+                .withSql(Files.readString(Path.of("src/test/resources/upgrade/state.sql")))
+                .start();
+        Admin admin = new OrderClient(cluster).createAdmin()) {
+      SalesClient client = new SalesClient(cluster);
+      client.sendProduct(-1);
+      for (int round = 0; round < SalesClient.ARCHIVED_ROUND_COUNT; round++) {
+        if (round > 0) {
+          appendUntilSnapshot(cluster, admin);
+        }
+        client.sendProduct(round);
+        client.sendVisits(round, round + 1);
+        client.sendSales(round);
+      }
+      cluster.killAll();
+      runShell("mkdir -p archive/cluster && cp -r cluster/node-? archive/cluster");
+      packArchive(release + "-state");
+    }
+  }
+
+  private void packArchive(String name) throws IOException, InterruptedException {
+    runShell(
+        "cd archive && tar -czf ../data.tar.gz --owner=0 --group=0 --exclude=pid --exclude='executor*' --exclude=mirrors *");
+    Files.copy(
+        directory.resolve("data.tar.gz"),
+        OrderClient.getArchive(name),
+        StandardCopyOption.REPLACE_EXISTING);
   }
 
   private void runShell(String command) throws IOException, InterruptedException {

@@ -40,7 +40,7 @@ class UpgradeIT {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0", "0.7.0"})
   void opensTheDataOfARelease(String release) throws Exception {
     extractArchive(release);
     Recording recording =
@@ -69,6 +69,43 @@ class UpgradeIT {
       cluster.resume();
       assertRecording(client, recording);
       assertTotals(client, "per_second", 1_000, acknowledgements);
+    }
+  }
+
+  /** Each window has input of the released build, of this one at level 1, and of level 2. */
+  @Test
+  void everyKindOfStateContinuesThroughTheCommitOfTheFeatureLevel() throws Exception {
+    extractArchive("0.7.0-state");
+    try (LocalCluster cluster = OrderClient.defineCluster(directory).start()) {
+      SalesClient client = new SalesClient(cluster);
+      int round = SalesClient.ARCHIVED_ROUND_COUNT;
+      client.sendProduct(round);
+      client.sendSales(round++);
+      assertThat(cluster.getStatus().path("feature_level").asInt()).isEqualTo(1);
+
+      assertThat(
+              CommandProcess.run(directory, "upgrade", "--url=" + cluster.getHttpUri(0)).output())
+          .contains("committed feature level 2");
+      client.sendProduct(round);
+      client.sendSales(round++);
+      cluster.killAll();
+      cluster.resume();
+      client.sendSales(round++);
+      client.sendVisits(SalesClient.ARCHIVED_ROUND_COUNT, round);
+      client.advanceWatermark();
+
+      long expectedTotal = (long) round * SalesClient.EVENTS_PER_ROUND;
+      for (JsonNode view : cluster.getJson(0, "/v1/catalog").path("views")) {
+        String name = view.required("name").asText();
+        await(name)
+            .atMost(LocalCluster.TIMEOUT)
+            .untilAsserted(() -> assertThat(client.readTotal(name)).isEqualTo(expectedTotal));
+      }
+      client.sendVisits(0, 1);
+      await("the repeated visits")
+          .atMost(LocalCluster.TIMEOUT)
+          .until(() -> client.readTotal("max_visits") > expectedTotal);
+      assertThat(client.readTotal("sum_first_visits")).isEqualTo(expectedTotal);
     }
   }
 
