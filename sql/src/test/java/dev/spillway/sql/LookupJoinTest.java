@@ -135,6 +135,24 @@ class LookupJoinTest {
   }
 
   @Test
+  void planOfTheFirstLevelPublishesNoLineEnd() {
+    String declaration = "(k INT PRIMARY KEY NOT ENFORCED, tags ARRAY<STRING>)";
+    Catalog catalog =
+        Fixtures.PLANNER
+            .withFeatureLevel(1)
+            .apply(
+                Fixtures.CATALOG,
+                Fixtures.expand(
+                    "CREATE TABLE t "
+                        + declaration
+                        + "; CREATE VIEW v AS SELECT tags FROM (SELECT window_time, k FROM $windows $group, window_time, k) r JOIN t FOR SYSTEM_TIME AS OF r.window_time USING (k)"));
+    LocalTable table = new LocalTable(declaration, 1).write("{'k':1,'tags':[\r\n'a'\n]}");
+
+    assertThat(runView(catalog, Map.of("t", table), "{'k':1}"))
+        .containsExactly("{'tags':[  'a' ]}");
+  }
+
+  @Test
   void lookupInWindowsOverAnAggregationIsRefusedWithARemedy() {
     assertThatThrownBy(
             () ->

@@ -173,6 +173,28 @@ public final class JsonOutput {
     }
   }
 
+  /**
+   * Turns the line ends in a range of valid JSON into spaces. A nested value that feature level 1
+   * has stored or published can have them, but subscribers read each row as one line.
+   */
+  public static void replaceLineEnds(byte[] json, int start, int end) {
+    int position = start;
+    while (position < end) {
+      if (position + Long.BYTES <= end && !hasControlByte(Bytes.getWord(json, position))) {
+        position += Long.BYTES;
+        continue;
+      }
+      if (json[position] == '\n' || json[position] == '\r') {
+        json[position] = ' ';
+      }
+      position++;
+    }
+  }
+
+  private static boolean hasControlByte(long word) {
+    return ((word - ' ' * Bytes.LOW_BITS) & ~word & Bytes.HIGH_BITS) != 0;
+  }
+
   /** Returns whether a range of a padded array is valid UTF-8. */
   public static boolean isUtf8(byte[] bytes, int offset, int length) {
     int position = offset;

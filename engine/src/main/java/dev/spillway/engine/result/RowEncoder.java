@@ -178,7 +178,11 @@ final class RowEncoder {
       }
       text.reserve((int) byteCount);
     }
+    int start = text.getSize();
     JsonOutput.appendValue(text, values, row);
+    if (values.type.kind().isJsonText()) {
+      JsonOutput.replaceLineEnds(text.getArray(), start, text.getSize());
+    }
   }
 
   private static final class OutputColumn {

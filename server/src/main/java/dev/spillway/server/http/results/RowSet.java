@@ -1,6 +1,7 @@
 package dev.spillway.server.http.results;
 
 import com.fasterxml.jackson.core.JsonParser;
+import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.server.http.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,7 +76,7 @@ final class RowSet {
                   ? builder.build(builder.rowCount, precedingCount)
                   : readLargeRow(records, precedingCount + 1);
             }
-            builder.add(ByteBuffer.wrap(records.readValue()));
+            builder.add(ByteBuffer.wrap(readRow(records)));
           }
         }
         nextOffset = Math.clamp(batch.nextOffset(), minOffset, endOffset);
@@ -92,8 +93,14 @@ final class RowSet {
   /** One thread at a time, because a row can take a tenth of the heap. */
   private static synchronized RowSet readLargeRow(RecordScanner records, long scannedCount)
       throws IOException {
-    byte[] row = records.readValue();
+    byte[] row = readRow(records);
     return new RowSet(row, new int[] {row.length}, 1, scannedCount);
+  }
+
+  private static byte[] readRow(RecordScanner records) throws IOException {
+    byte[] row = records.readValue();
+    JsonOutput.replaceLineEnds(row, 0, row.length);
+    return row;
   }
 
   /** Copies {@code rows}, in that order. */
