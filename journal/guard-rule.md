@@ -12,7 +12,7 @@ An expression that can fail runs only on the rows that the earlier conditions ha
 | Option | Result |
 |---|---|
 | Guard every expression, since any column can have a wrong type | Changes the filter or the aggregates of almost every view with an `UNNEST` or a `QUALIFY`, and so its running state |
-| Guard only calls that can fail (chosen) | Of 2,000 random queries without unguarded failures, 180 compile differently. A column of the wrong type can still fail an event with an empty array |
+| Guard only calls that can fail (chosen) | Of 2,000 ordinary random queries, 173 compile differently. `Failures` bounds the digits of exact arithmetic, so `amount * quantity` needs no guard. A column of the wrong type can still fail an event with an empty array |
 | Keep each condition after the `UNNEST`, and copy it before | A UDF in it would run once per element. A check that the array has elements keeps it once per event |
 | In the engine, ignore failures of events without elements | Changes no plan, but also hides the failures of a subquery before the `UNNEST` |
 | Evaluate the `WHERE` of a second aggregation in the outer view | `n = 0 OR ratio > 5` would read the failed column `ratio`. The inner view evaluates it as a column instead |

@@ -6,8 +6,10 @@ import dev.spillway.codec.Release;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Catalog;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Level 2 compiles these queries differently. Each number is the hash of release 0.7.0's plan. */
 class FirstLevelPlanTest {
@@ -33,6 +35,22 @@ class FirstLevelPlanTest {
   void firstLevelCompilesToTheReleasedPlan(int expectedHash, String query) {
     assertThat(computePlanHash(query, Release.FIRST_LEVEL)).isEqualTo(expectedHash);
     assertThat(computePlanHash(query, Release.CURRENT.maxLevel())).isNotEqualTo(expectedHash);
+  }
+
+  /** Another plan would begin the view's state again at its next replacement. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"i", "i * 2.5 + k", "ABS(i - k) / 100", "i / 2.0", "k % 7", "CHAR_LENGTH(s)"})
+  void expressionThatCannotFailHasOnePlan(String value) {
+    for (String template :
+        List.of(
+            "SELECT COUNT(*) FROM $windows, UNNEST(sizes) WHERE %s > 1 $group",
+            "SELECT %s AS v FROM $windows QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY arrival) = 1 AND v > 1")) {
+      String query = template.formatted(value);
+      assertThat(computePlanHash(query, Release.CURRENT.maxLevel()))
+          .as(query)
+          .isEqualTo(computePlanHash(query, Release.FIRST_LEVEL));
+    }
   }
 
   private static int computePlanHash(String query, int featureLevel) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A condition evaluates no operand whose value cannot change whether it is TRUE. */
 class GuardTest {
@@ -132,5 +133,18 @@ class GuardTest {
                 Map.of(catalog.tables().getFirst().id(), records),
                 new Random(0)))
         .isEqualTo(new LocalPipeline.Result(ONE_MATCH.rows(), 50));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a column of the wrong type fails an event that UNNEST excludes",
+      withExceptions = AssertionError.class)
+  void wrongTypeCannotFailARecordWithoutElements() {
+    String query = "SELECT COUNT(*) FROM $windows, UNNEST(sizes) WHERE i > 0 $group";
+
+    assertThat(
+            LocalPipeline.runQuery(query, List.of("{\"i\":\"x\",\"sizes\":[]}"), 0)
+                .deadLetterCount())
+        .isZero();
   }
 }

@@ -22,7 +22,7 @@ record PlanRules(int featureLevel) {
 
   /** Returns whether {@link Guards} must protect {@code expression}. */
   boolean needsGuard(Expression expression) {
-    return !isFirstLevel() && Guards.canFail(expression);
+    return !isFirstLevel() && Failures.canFail(expression);
   }
 
   /** Returns whether the key of a lookup in {@code roots} {@link #needsGuard needs a guard}. */

@@ -192,7 +192,7 @@ final class RowDeduplication implements Grouping {
   private static boolean canFailOnRecord(Expression node) {
     return node instanceof Expression.UdfCall
         || (node.arguments().stream().anyMatch(argument -> !Types.isScalar(argument.type()))
-            && Guards.canFail(node));
+            && Failures.canFail(node));
   }
 
   void retainValues(List<NamedExpression> fields) {
