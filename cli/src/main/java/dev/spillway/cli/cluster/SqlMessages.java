@@ -75,6 +75,12 @@ public final class SqlMessages {
     boolean isReplacedView =
         change.path("action").asText().equals("replaced")
             && change.path("type").asText().equals("view");
-    return isReplacedView ? ", effective by " + response.path("effective_time").asText() : "";
+    String restart =
+        change.has("state_start_time")
+            ? "; its running state begins again at " + change.path("state_start_time").asText()
+            : "";
+    return isReplacedView
+        ? ", effective by " + response.path("effective_time").asText() + restart
+        : "";
   }
 }

@@ -27,13 +27,21 @@ final class ConvertedKeyHash implements IntToLongFunction {
       new ValueVector(DataType.decimal(DataType.MAX_PRECISION, 0), arena, 1);
   private final boolean hasLongKey;
 
-  ConvertedKeyHash(KeyIndex keys, List<DataType> keyTypes, Partitioning partitioning) {
+  /** The {@code impliedKeys} of a join do not count, so its one other key is hashed as if alone. */
+  ConvertedKeyHash(
+      KeyIndex keys,
+      List<DataType> keyTypes,
+      List<Integer> impliedKeys,
+      Partitioning partitioning) {
     this.keys = keys;
     this.partitioning = partitioning;
     keyVectors =
         keyTypes.stream().map(type -> new ValueVector(type, arena, 1)).toArray(ValueVector[]::new);
     hasLongKey =
-        keyTypes.size() == 1 && KeyEncoding.isFixedWidth(partitioning.keyTypes().getFirst());
+        keyTypes.size() - impliedKeys.size() == 1
+            && partitioning.keyIndexes().size() == 1
+            && !impliedKeys.contains(partitioning.keyIndexes().getFirst())
+            && KeyEncoding.isFixedWidth(partitioning.keyTypes().getFirst());
   }
 
   @Override

@@ -35,6 +35,7 @@ public final class GroupTable implements OutputState, GroupSource {
   private static final int NO_SET_LIMIT = -1;
 
   private final List<DataType> keyTypes;
+  private final List<Integer> impliedKeys;
   private final List<Aggregate> aggregates;
   private final boolean hasFinishedCandidates;
   private final KeyIndex keys;
@@ -70,6 +71,7 @@ public final class GroupTable implements OutputState, GroupSource {
     this.keys = keys;
     this.accumulators = accumulators;
     keyTypes = listKeyTypes(view);
+    impliedKeys = view.findFanOut().isPresent() ? view.findFanOut().get().impliedKeys() : List.of();
     aggregates = view.aggregates();
     hasFinishedCandidates = view.hasFinishedCandidates();
     Optional<FanOut> fanOut = view.findFanOut();
@@ -334,7 +336,7 @@ public final class GroupTable implements OutputState, GroupSource {
     IntToLongFunction computeHash =
         partitioning.keyTypes().isEmpty()
             ? group -> keys.computePartitionHash(group, partitioning.keyIndexes())
-            : new ConvertedKeyHash(keys, keyTypes, partitioning);
+            : new ConvertedKeyHash(keys, keyTypes, impliedKeys, partitioning);
     return group ->
         KeyGroups.reduceHash(computeHash.applyAsLong(group), partitioning.partitionCount());
   }

@@ -286,10 +286,13 @@ public final class ExpressionCompiler {
       case IN -> Comparisons.bindIn(call, first, result);
       case GREATEST -> Comparisons.bindExtreme(1, arguments, result);
       case LEAST -> Comparisons.bindExtreme(-1, arguments, result);
-      case RAISE ->
-          row ->
-              result.setFailure(
-                  row, "a row of an inner aggregation has failed: " + first.getString(row));
+      case RAISE -> {
+        String prefix =
+            call.arguments().getFirst() instanceof Expression.Literal
+                ? ""
+                : "a row of an inner aggregation has failed: ";
+        yield row -> result.setFailure(row, prefix.concat(first.getString(row)));
+      }
       case FORMAT_NESTED -> NestedValues.bindFormat(first, result);
       case CREATE_ROW -> NestedValues.bindCreateRow(arguments, result);
       case TUPLE -> new TupleFunction(arguments, result);

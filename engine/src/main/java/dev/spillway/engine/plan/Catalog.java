@@ -89,6 +89,14 @@ public record Catalog(
     return listScans().stream().filter(scan -> scan.id() == id).findFirst();
   }
 
+  /** Returns the scans of the view that {@code scan} reads, which have the same aggregate. */
+  public List<ViewDefinition> listUpstreamScans(ViewDefinition scan) {
+    return scan.findUpstreamName().flatMap(this::findView).stream()
+        .flatMap(upstream -> upstream.listScans().stream())
+        .filter(upstream -> PlanComparison.hasSameAggregate(upstream, scan))
+        .toList();
+  }
+
   /** Finds a view by its id, or by that of one of its inner views. */
   public Optional<ViewDefinition> findEnclosingView(int id) {
     return views.stream()

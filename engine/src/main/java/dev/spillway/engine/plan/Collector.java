@@ -1,5 +1,6 @@
 package dev.spillway.engine.plan;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,6 +57,50 @@ public final class Collector {
         collector.id(),
         Math.max(span.startMillis(), startMillis),
         Math.min(span.endMillis(), endMillis));
+  }
+
+  /**
+   * Returns a copy of {@code collector} that leaves an event to a later collector exactly if its
+   * {@code nextTime} is at least {@code startMillis}. Each collector judges an event by its own
+   * time, so with two columns, both or neither would take it otherwise. An event that is after
+   * {@code startMillis} only by the earlier column is in no window, and fails.
+   */
+  public static ViewDefinition yieldEvents(
+      ViewDefinition collector, Expression nextTime, long startMillis) {
+    StepAssignment span = getAssignment(collector);
+    Expression start = new Expression.Literal(DataType.TIMESTAMP, startMillis);
+    Expression isEarlier =
+        callBoolean(
+            ScalarFunction.IS_TRUE_OR_FAILED,
+            callBoolean(
+                ScalarFunction.COALESCE,
+                callBoolean(ScalarFunction.LESS_THAN, nextTime, start),
+                Expression.Literal.TRUE));
+    String reason =
+        "the WATERMARK has moved to another column at %s; the event is before that time by the new column, and after it by the old one"
+            .formatted(Instant.ofEpochMilli(startMillis));
+    Expression time =
+        new Expression.Call(
+            DataType.TIMESTAMP,
+            ScalarFunction.CASE,
+            List.of(
+                callBoolean(ScalarFunction.NOT, isEarlier),
+                nextTime,
+                callBoolean(
+                    ScalarFunction.AND,
+                    callBoolean(
+                        ScalarFunction.COALESCE,
+                        callBoolean(ScalarFunction.GREATER_THAN_OR_EQUAL, span.getTime(), start),
+                        new Expression.Literal(DataType.BOOLEAN, false)),
+                    callBoolean(
+                        ScalarFunction.RAISE, new Expression.Literal(DataType.STRING, reason))),
+                start,
+                span.getTime()));
+    return collector.withWindow(collector.window().mapTimeExpression(_ -> time));
+  }
+
+  private static Expression callBoolean(ScalarFunction function, Expression... arguments) {
+    return new Expression.Call(DataType.BOOLEAN, function, List.of(arguments));
   }
 
   /** Returns whether {@code collector} computes the groups of {@code view}. */

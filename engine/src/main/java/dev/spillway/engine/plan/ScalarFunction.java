@@ -189,7 +189,10 @@ public enum ScalarFunction {
    * primary key...) to ELEMENT_ROW: the row of a keyed table, or NULL. See {@link Lookup}.
    */
   LOOKUP,
-  /** (STRING) to BOOLEAN: a failure with that reason. SQL has no name for it. */
+  /**
+   * (STRING) to BOOLEAN: a failure with that reason, which is that of an inner row unless it is a
+   * literal. SQL has no name for it.
+   */
   RAISE,
   /** (BOOLEAN) to BOOLEAN: FALSE for FALSE and NULL, and otherwise TRUE. It never fails. */
   IS_TRUE_OR_FAILED,

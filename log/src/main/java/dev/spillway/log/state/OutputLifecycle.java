@@ -8,9 +8,14 @@ import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.log.state.catalog.CatalogSwitch;
+import dev.spillway.log.state.catalog.EventTimeSwitch;
+import dev.spillway.log.state.catalog.Level1Switch;
+import dev.spillway.log.state.catalog.ProvisionalStart;
+import dev.spillway.log.state.catalog.StateContinuity;
 import dev.spillway.log.state.catalog.TableInput;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.ClusterSettings;
+import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.DiscardedWindows;
@@ -21,6 +26,7 @@ import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
 import dev.spillway.log.state.window.StateCopy;
+import dev.spillway.log.state.window.StateLog;
 import dev.spillway.log.state.window.ViewWindow;
 import java.util.Collection;
 import java.util.HashMap;
@@ -38,8 +44,15 @@ final class OutputLifecycle {
   private final SliceTable slices;
   private final ChunkTable chunks;
   private final ResultIndex results;
+  private final FeatureLevels featureLevels;
 
-  OutputLifecycle(OutputTable outputs, SliceTable slices, ChunkTable chunks, ResultIndex results) {
+  OutputLifecycle(
+      OutputTable outputs,
+      SliceTable slices,
+      ChunkTable chunks,
+      ResultIndex results,
+      FeatureLevels featureLevels) {
+    this.featureLevels = featureLevels;
     this.outputs = outputs;
     this.slices = slices;
     this.chunks = chunks;
@@ -61,10 +74,19 @@ final class OutputLifecycle {
 
   /** Returns why the views by event time cannot follow {@code next}. */
   Optional<String> findEventTimeRefusalReason(Catalog current, Catalog next) {
-    return outputs
-        .innerViews
-        .findRefusalReason(current, next)
-        .or(() -> outputs.collectors.findRefusalReason(current, next));
+    boolean isLevel1 = isLevel1();
+    return (isLevel1
+            ? new Level1Switch(current, next, outputs.tables, outputs.views).findRefusalReason()
+            : EventTimeSwitch.findRefusalReason(current, next))
+        .or(() -> outputs.collectors.findRefusalReason(current, next, isLevel1));
+  }
+
+  /**
+   * The rules for the event time follow the committed level, because they also apply between
+   * changes of the catalog, and to scripts that are only checked.
+   */
+  private boolean isLevel1() {
+    return featureLevels.getCommittedLevel() < 2;
   }
 
   /** Starts the outputs that {@code catalog} adds, and stops those that it drops. */
@@ -75,6 +97,7 @@ final class OutputLifecycle {
       int entryVersion,
       StateListener listener) {
     catalog.tables().forEach(this::invalidateEventTimes);
+    Catalog previous = outputs.getCatalog();
     outputs.setCatalog(catalog);
     for (TableDefinition table : catalog.tables()) {
       if (outputs.tables.putIfAbsent(table.id(), new TableInput(settings.partitionCount()))
@@ -101,30 +124,27 @@ final class OutputLifecycle {
     List<ViewDefinition> newViews =
         catalog.views().stream().filter(view -> !outputs.views.containsKey(view.id())).toList();
     for (ViewDefinition view : catalog.views()) {
-      if (!outputs.views.containsKey(view.id())) {
-        OutputVersion version = OutputVersion.forView(view, settings);
-        if (view.isDerived()) {
-          outputs.innerViews.startFamily(
-              view, catalog, settings, results.getLostHistory(), nowMillis);
-        } else if (view.window().isByEventTime()) {
-          outputs.putOutput(
-              outputs.planStart(view.tableId(), nowMillis).createOutput(view, version));
-        } else {
-          startView(view, settings, nowMillis, entryVersion);
-        }
-        results.createStream(view.id(), version.partitionCount());
-        outputs.droppedOffsets.continueStream(
-            view.name(), results.findStream(view.id()).orElseThrow());
-        results.skipLostOffsets(view.id());
+      boolean isNew = !outputs.views.containsKey(view.id());
+      if (isNew) {
+        addView(view, settings, nowMillis, entryVersion);
       }
-      if (view.isByEventTime()) {
-        outputs.innerViews.switchByEventTime(view, settings, entryVersion);
+      if (view.isByEventTime() && (isNew || isLevel1())) {
+        new Level1Switch(previous, catalog, outputs.tables, outputs.views)
+            .switchByEventTime(view, settings, entryVersion);
         for (ViewDefinition scan : view.listScans()) {
           outputs
               .planStart(scan.tableId(), nowMillis)
               .applyView(outputs.collectors.getSteps(scan.id()), scan, settings, entryVersion)
-              .ifPresent(collector -> startView(collector, settings, nowMillis, entryVersion));
+              .ifPresent(collector -> startView(collector, settings, 0, nowMillis, entryVersion));
         }
+      } else if (view.isByEventTime()) {
+        new EventTimeSwitch(
+                new StateContinuity(previous, catalog, outputs.tables, outputs.views),
+                tableId -> outputs.planStart(tableId, nowMillis),
+                settings,
+                entryVersion)
+            .applyView(view)
+            .forEach(collector -> startView(collector, settings, 0, nowMillis, entryVersion));
       }
     }
     outputs.tables.keySet().retainAll(catalog.tables().stream().map(TableDefinition::id).toList());
@@ -147,7 +167,45 @@ final class OutputLifecycle {
       }
     }
     outputs.indexViews();
-    newViews.forEach(view -> StateCopy.planCopies(view, catalog, outputs.views));
+    newViews.forEach(view -> StateCopy.planCopies(view, catalog, outputs.views, entryVersion));
+  }
+
+  private void addView(
+      ViewDefinition view, ClusterSettings settings, long nowMillis, int entryVersion) {
+    Catalog catalog = outputs.getCatalog();
+    OutputVersion version = OutputVersion.forView(view, settings);
+    long upstreamMillis =
+        entryVersion > 9 ? StateCopy.getUpstreamStart(view, catalog, outputs.views) : 0;
+    long minMillis = view.isByEventTime() || upstreamMillis > nowMillis ? upstreamMillis : 0;
+    if (view.isDerived()) {
+      outputs.innerViews.startFamily(
+          view, catalog, settings, entryVersion, results.getLostHistory(), minMillis, nowMillis);
+    } else if (view.window().isByEventTime()) {
+      outputs.putOutput(
+          outputs.planStart(view.tableId(), nowMillis).createOutput(view, version, minMillis));
+    } else {
+      startView(view, settings, minMillis, nowMillis, entryVersion);
+    }
+    results.createStream(view.id(), version.partitionCount());
+    outputs.droppedOffsets.continueStream(view.name(), results.findStream(view.id()).orElseThrow());
+    results.skipLostOffsets(view.id());
+  }
+
+  /** Settles the provisional start of the view of {@code steps}, and returns whether it has. */
+  boolean tryResolveStart(EventSteps steps, long nowMillis) {
+    List<OutputProgress> members =
+        isLevel1()
+            ? List.of(steps.getOutput())
+            : outputs.innerViews.listLatestMembers(steps.getOutput());
+    return new ProvisionalStart(members, tableId -> outputs.planStart(tableId, nowMillis))
+        .tryResolve();
+  }
+
+  /** A replacement can have given the view another step than the one of a stored restart. */
+  void alignRestarts(EventSteps steps) {
+    if (!isLevel1()) {
+      steps.getOutput().findStateLog().ifPresent(StateLog::alignRestarts);
+    }
   }
 
   /** The input before a new or changed WATERMARK column can have any time that was accepted. */
@@ -168,9 +226,13 @@ final class OutputLifecycle {
     }
   }
 
-  /** Adds the output of a view by arrival time. */
+  /** Adds the output of a view by arrival time, from {@code minMillis} or later. */
   private void startView(
-      ViewDefinition view, ClusterSettings settings, long nowMillis, int entryVersion) {
+      ViewDefinition view,
+      ClusterSettings settings,
+      long minMillis,
+      long nowMillis,
+      int entryVersion) {
     OutputId outputId = view.getOutputId();
     OutputVersion version = OutputVersion.forView(view, settings);
     TableDefinition table = outputs.getCatalog().findTable(view.tableId()).orElseThrow();
@@ -178,13 +240,19 @@ final class OutputLifecycle {
     if (input.canStartEarly(view, table, nowMillis, entryVersion)) {
       outputs.putOutput(
           OutputProgress.create(
-              outputId, view.name(), version, input.getLastSliceEnd(), nowMillis));
+              outputId,
+              view.name(),
+              version,
+              Math.max(minMillis, input.getLastSliceEnd()),
+              nowMillis));
       long startMillis = outputs.findOutput(outputId).orElseThrow().getNextWindowStart();
       input
           .getViewColumns()
           .addEarlyVersion(view, table, startMillis, input.getColumnSwitchMillis());
     } else {
-      addOutput(outputId, view.name(), version, nowMillis);
+      long earliestMillis = Math.max(minMillis, input.getEarliestSwitchMillis());
+      outputs.putOutput(
+          OutputProgress.create(outputId, view.name(), version, earliestMillis, nowMillis));
     }
     outputs.findOutput(outputId).orElseThrow().setLostHistory(results.getLostHistory());
   }

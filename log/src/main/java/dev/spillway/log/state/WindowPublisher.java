@@ -78,10 +78,10 @@ final class WindowPublisher {
       publishWindows(output, nowMillis, listener);
     }
     for (EventSteps steps : outputs.getEventSteps()) {
-      if (steps.findCheckMillis().isPresent()
-          && outputs.planStart(steps.getTableId(), nowMillis).tryResolveStart(steps)) {
+      if (steps.findCheckMillis().isPresent() && lifecycle.tryResolveStart(steps, nowMillis)) {
         outputs.indexViews();
       }
+      lifecycle.alignRestarts(steps);
       steps.seal(outputs.findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.

@@ -57,7 +57,7 @@ public final class WindowTable {
     outputs = new OutputTable(results, keyGroups);
     slices = new SliceTable(outputs, chunks, featureLevels);
     committer = new IntervalCommitter(outputs, slices, chunks);
-    lifecycle = new OutputLifecycle(outputs, slices, chunks, results);
+    lifecycle = new OutputLifecycle(outputs, slices, chunks, results, featureLevels);
     publisher = new WindowPublisher(outputs, slices, committer, lifecycle, chunks, results);
     migration = new WindowMigration(outputs, slices, chunks);
   }
@@ -181,6 +181,18 @@ public final class WindowTable {
     return outputs
         .findOutput(new OutputId.Rows(viewId))
         .map(output -> output.getLatestVersion().getKey());
+  }
+
+  /**
+   * Returns when the running state of {@code view} begins, if it does so with its definition in the
+   * catalog, and so lacks the earlier input.
+   */
+  public Optional<Long> findStateRestart(ViewDefinition view) {
+    return view.listMembers().stream()
+        .filter(member -> member.window().hasRunningState())
+        .flatMap(member -> Stream.ofNullable(outputs.views.get(member.id())))
+        .flatMap(output -> output.findStateRestart().stream())
+        .findFirst();
   }
 
   /** Returns {@link #findDefinitionStart} of each view, by id. */

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.ColumnBindings;
 import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.catalog.TableInput;
-import dev.spillway.log.state.catalog.ViewColumns;
 import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.CatalogChange;
 import dev.spillway.log.state.command.Command;
@@ -224,7 +224,7 @@ class CatalogModelTest {
           slice.plan().table().columns().subList(0, slice.plan().getColumnCount(scanned));
       assertThat(scanned.streamColumnIndexes().map(columns::get))
           .containsExactlyElementsOf(
-              ViewColumns.getUsedColumns(view, getChange(view.id(), slice.startMillis()).table)
+              ColumnBindings.getUsedColumns(view, getChange(view.id(), slice.startMillis()).table)
                   .values());
       assertThat(slice.plan().table().id()).isEqualTo(view.tableId());
       assertThat(slice.plan().table()).isIn(acknowledgedTables);

@@ -22,9 +22,11 @@ import dev.spillway.log.state.command.ResultHeader;
 import dev.spillway.log.state.window.DeadLetterWindow;
 import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.StateLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +69,29 @@ class EventTimeStartTest {
     assertThat(getSteps(VIEW_ID).getOutput().getNextWindowStart())
         .isEqualTo(EVENT_MILLIS - DELAY_MILLIS);
     assertThat(getSteps(VIEW_ID).getCounts(EVENT_MILLIS).recordCount()).isEqualTo(1);
+  }
+
+  @Test
+  void restartOfARestoreMovesToABoundaryOfTheNextStep() {
+    setViews(createView(VIEW_ID, List.of()).withWindow(createCumulate(1000)));
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
+    commitInput();
+    fixture.state.continueAsNewCluster(2, 1_011_000);
+    fixture.advanceTo(1_011_000);
+
+    setViews(createView(VIEW_ID, List.of()).withWindow(createCumulate(10_000)));
+
+    StateLog log = fixture.state.getWindows().findStateLog(VIEW_ID).orElseThrow();
+    long switchMillis = fixture.state.getWindows().findDefinitionStart(VIEW_ID).orElseThrow();
+    assertThat(switchMillis).isLessThan(1_010_000);
+    assertThat(log.findStepFrom(1_010_000).orElseThrow().windowStartMillis())
+        .isEqualTo(switchMillis);
+    assertThat(log.findStepFrom(1_020_000).orElseThrow().windowStartMillis()).isEqualTo(1_020_000);
+  }
+
+  private static Window createCumulate(long stepMillis) {
+    return new Window(Window.Kind.CUMULATE, 86_400_000, stepMillis, 0)
+        .withEventTime(Optional.of(TIME));
   }
 
   /** Commits the collectors and then the dead letters of the one record that is pending. */

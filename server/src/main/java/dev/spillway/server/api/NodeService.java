@@ -33,6 +33,7 @@ public interface NodeService {
    *
    * @param effectiveMillis the time from which each created or changed view counts events
    * @param laterStarts by id, when each new view starts that omits input which arrives from now on
+   * @param stateStarts by id, when the running state of each replaced view begins again
    * @param discardedWindows by the id of each dropped view
    * @param differences the definitions that are still not as the applied files state them
    */
@@ -41,6 +42,7 @@ public interface NodeService {
       Catalog after,
       long effectiveMillis,
       Map<Integer, Long> laterStarts,
+      Map<Integer, Long> stateStarts,
       Map<Integer, DiscardedWindows> discardedWindows,
       List<String> differences) {}
 

@@ -1,6 +1,7 @@
 package dev.spillway.server.catalog;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.RowView;
 import dev.spillway.engine.plan.TableDefinition;
@@ -26,6 +27,7 @@ import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.worker.jar.JarCache;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +41,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -54,6 +57,7 @@ public final class CatalogService implements LogListener {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
   private static final int MAX_QUEUED_REQUESTS = 64;
   private static final int MAX_ATTEMPTS = 32;
+  private static final Duration FINAL_START_TIMEOUT = Duration.ofSeconds(3);
 
   /**
    * A change of the catalog, and the entries of the key-value store that commit with it.
@@ -91,6 +95,8 @@ public final class CatalogService implements LogListener {
           new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS),
           Thread.ofPlatform().name("sql-planner").daemon().factory());
 
+  private final CompletableFuture<Integer> secondLevel = new CompletableFuture<>();
+
   private volatile boolean isEditing;
 
   /** Clients' scripts are refused while {@code isCreationPending}, so that the files come first. */
@@ -112,6 +118,24 @@ public final class CatalogService implements LogListener {
     if (isEditing) {
       discardedWindows.put(windows.viewId(), windows);
     }
+  }
+
+  @Override
+  public void onFeatureLevel(int level) {
+    if (level > 1) {
+      secondLevel.complete(level);
+    }
+  }
+
+  /** Returns a future that completes once the cluster has committed feature level 2. */
+  public CompletableFuture<Integer> getSecondLevel() {
+    return secondLevel.copy();
+  }
+
+  /** Returns what {@code task} makes of the latest catalog, on the planner's thread. */
+  public <T> CompletableFuture<T> inspectCatalog(BiFunction<SqlPlanner, Catalog, T> task) {
+    return runPlanner(
+        planner -> task.apply(planner, log.readLatest(SequencerState::getCatalog).join()));
   }
 
   /**
@@ -182,9 +206,7 @@ public final class CatalogService implements LogListener {
   }
 
   public CompletableFuture<String> explain(String viewNameOrSql) {
-    return runPlanner(
-        planner ->
-            planner.explain(log.readLatest(SequencerState::getCatalog).join(), viewNameOrSql));
+    return inspectCatalog((planner, catalog) -> planner.explain(catalog, viewNameOrSql));
   }
 
   /** Warns of functions that are pinned to other jars than this node's. */
@@ -220,6 +242,7 @@ public final class CatalogService implements LogListener {
       Optional<Long> commitMillis = commitCatalog(base, edit, precondition);
       if (commitMillis.isPresent()) {
         waitForKeyedTables(base.catalog, edit.script.catalog());
+        waitForFinalStarts(base.catalog, edit.script.catalog());
         return log.read(
                 state ->
                     new SqlResult(
@@ -227,6 +250,7 @@ public final class CatalogService implements LogListener {
                         edit.script.catalog(),
                         getEffectiveMillis(state, base.catalog, edit.script, commitMillis.get()),
                         findLaterStarts(state, base.catalog, edit.script.catalog()),
+                        findStateStarts(state, base.catalog, edit.script.catalog()),
                         Map.copyOf(discardedWindows),
                         edit.differences))
             .join();
@@ -250,6 +274,29 @@ public final class CatalogService implements LogListener {
         }
         return;
       }
+    }
+  }
+
+  /**
+   * The start of a view by event time is provisional until the earlier input is processed. The
+   * response waits for that, so that it has the final time, which the next script cannot postpone.
+   */
+  private void waitForFinalStarts(Catalog before, Catalog after) {
+    Set<Integer> scanIds =
+        after.views().stream()
+            .filter(view -> view.isByEventTime() && !before.views().contains(view))
+            .flatMap(view -> view.listScans().stream())
+            .map(ViewDefinition::id)
+            .collect(Collectors.toSet());
+    Function<SequencerState, Boolean> isProvisional =
+        state ->
+            state.getWindows().getEventSteps().stream()
+                .anyMatch(
+                    steps ->
+                        scanIds.contains(steps.getViewId()) && steps.findCheckMillis().isPresent());
+    long deadlineNanos = System.nanoTime() + FINAL_START_TIMEOUT.toNanos();
+    while (log.read(isProvisional).join() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Collector.WINDOW_MILLIS / 5));
     }
   }
 
@@ -347,6 +394,19 @@ public final class CatalogService implements LogListener {
           && startMillis > (view.isByEventTime() ? 0 : state.getTimeMillis())) {
         starts.put(view.id(), startMillis);
       }
+    }
+    return starts;
+  }
+
+  private static Map<Integer, Long> findStateStarts(
+      SequencerState state, Catalog before, Catalog after) {
+    Map<Integer, Long> starts = new HashMap<>();
+    for (ViewDefinition view : after.views()) {
+      before
+          .findView(view.id())
+          .filter(old -> !old.equals(view) || isTableRedefined(view, before, after))
+          .flatMap(_ -> state.getWindows().findStateRestart(view))
+          .ifPresent(startMillis -> starts.put(view.id(), startMillis));
     }
     return starts;
   }

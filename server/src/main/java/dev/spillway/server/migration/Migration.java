@@ -52,6 +52,7 @@ public record Migration(
     }
     StoredPlans.upgradePlans(log, catalogs);
     StoredPlans.pinFunctions(log, catalogs);
+    StoredPlans.reconcilePlans(log, catalogs);
     Thread.ofVirtual().name("receipt-check").start(new ReceiptCheck(log, results)::checkAll);
   }
 

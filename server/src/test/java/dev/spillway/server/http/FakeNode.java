@@ -285,7 +285,7 @@ final class FakeNode implements NodeService {
           Catalog before = catalog;
           catalog = PLANNER.apply(catalog, script);
           return new SqlResult(
-              before, catalog, FakeResults.ORIGIN_MILLIS, Map.of(), Map.of(), List.of());
+              before, catalog, FakeResults.ORIGIN_MILLIS, Map.of(), Map.of(), Map.of(), List.of());
         });
   }
 

@@ -3,9 +3,9 @@ package dev.spillway.sql.catalog;
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.FunctionDefinition;
 import dev.spillway.engine.plan.NamedQuery;
+import dev.spillway.engine.plan.PlanComparison;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.sql.diagnostic.ScriptErrors;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.expression.AggregateBinder;
@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,8 +64,16 @@ public final class CatalogEditor {
   private final List<NamedQuery> queries;
   private final ViewGraph viewGraph = new ViewGraph();
 
-  /** By view name, the definitions of its tables against which the view was compiled. */
+  private final ViewCompiler compiler;
+
+  /** By view name, the tables against which the view was compiled. */
   private final Map<String, List<TableDefinition>> boundTables = new HashMap<>();
+
+  /** The names of the published views whose text the script states. */
+  private final Set<String> statedViewNames = new HashSet<>();
+
+  /** By table name, all that read it, once the statements have been applied. */
+  private final Map<String, Set<String>> readersByTableName = new HashMap<>();
 
   /** The names of the tables and views that the script creates or alters. */
   private final Set<String> targetNames = new HashSet<>();
@@ -85,20 +94,14 @@ public final class CatalogEditor {
   public CatalogEditor(UserFunctions userFunctions, Catalog initial, boolean isIdempotent) {
     this.userFunctions = userFunctions;
     this.initial = initial;
+    compiler = new ViewCompiler(userFunctions);
     this.isIdempotent = isIdempotent;
     tables = new ArrayList<>(initial.tables());
     views = new ArrayList<>(initial.views());
     functions = new ArrayList<>(initial.functions());
     queries = new ArrayList<>(initial.queries());
     nextId = initial.nextId();
-    views.forEach(view -> boundTables.put(view.name(), listTables(view, initial)));
-  }
-
-  private static List<TableDefinition> listTables(ViewDefinition view, Catalog catalog) {
-    return view.listScans().stream()
-        .map(scan -> catalog.findTable(scan.tableId()).orElseThrow())
-        .distinct()
-        .toList();
+    views.forEach(view -> boundTables.put(view.name(), initial.tables()));
   }
 
   public Catalog getCatalog() {
@@ -124,10 +127,16 @@ public final class CatalogEditor {
                 .formatted(table.name()));
       }
     }
+    ViewUpdater updater = new ViewUpdater(compiler, viewGraph, initial, statedViewNames);
+    retainDeduplicatedColumns(updater);
     Catalog edited = getCatalog();
     Set<String> outdatedNames = collectOutdatedViews();
     updateQueries(edited, outdatedNames);
-    views.replaceAll(view -> updateView(view, edited, outdatedNames.contains(view.name())));
+    views.replaceAll(
+        view ->
+            runUpdate(
+                view.name(),
+                () -> updater.updateView(view, findChanges(view, edited, outdatedNames), edited)));
     views.replaceAll(
         view -> InnerViewIds.assignIds(view, initial.findView(view.id()), () -> nextId++));
     targetNames.addAll(outdatedNames);
@@ -141,9 +150,10 @@ public final class CatalogEditor {
         view ->
             initial
                 .findView(view.id())
-                .filter(old -> old.equals(view.withIdentity(old.id(), old.sql())))
+                .filter(old -> old.equals(view) || PlanComparison.isEquivalent(old, view))
                 .filter(old -> ViewCompiler.hasSameQuery(old.sql(), view.sql()))
                 .orElse(view));
+    views.forEach(view -> updater.checkUpstreamViews(view, edited));
     queries.replaceAll(
         query ->
             initial
@@ -162,9 +172,9 @@ public final class CatalogEditor {
         .forEach(table -> ids.add(table.id()));
     for (ViewDefinition view : views) {
       if (targetNames.contains(view.name())
-          || listTables(view, catalog).stream()
-              .map(TableDefinition::name)
-              .anyMatch(createdTableNames::contains)
+          || tables.stream()
+              .filter(table -> createdTableNames.contains(table.name()))
+              .anyMatch(table -> readsTable(view, table, catalog))
           || (!createdFunctionNames.isEmpty()
               && view.listFunctions()
                   .map(FunctionDefinition::name)
@@ -276,7 +286,7 @@ public final class CatalogEditor {
     checkNoConflict(statement, "table", catalog.findTable(name).isPresent());
     checkNoConflict(statement, "view", exists && !mayReplace);
     if (query.isPublished()) {
-      addView(query.toView(name, sql), catalog);
+      addView(compiler.createView(query, name, sql, catalog), catalog);
     } else if (catalog.findView(name).isEmpty()) {
       addQuery(query.toNamedQuery(name, sql), catalog);
     } else {
@@ -298,7 +308,8 @@ public final class CatalogEditor {
             .orElseGet(() -> nextId++);
     removeView(name);
     views.add(view.withIdentity(id, view.sql()));
-    boundTables.put(name, listTables(view, catalog));
+    boundTables.put(name, catalog.tables());
+    statedViewNames.add(name);
   }
 
   private void addQuery(NamedQuery query, Catalog catalog) {
@@ -335,7 +346,6 @@ public final class CatalogEditor {
         .forEach(table -> names.addAll(viewGraph.listReaders(catalog, table.name())));
     createdFunctionNames.forEach(name -> names.addAll(viewGraph.listCallers(catalog, name)));
     names.addAll(viewGraph.collectDownstream(catalog, names));
-    ViewCompiler compiler = new ViewCompiler(userFunctions);
     queries.replaceAll(
         query ->
             names.contains(query.name())
@@ -343,47 +353,43 @@ public final class CatalogEditor {
                 : query);
   }
 
-  /** Returns {@code view} as its text compiles against {@code catalog}. */
-  private ViewDefinition updateView(ViewDefinition view, Catalog catalog, boolean isOutdated) {
-    ViewCompiler compiler = new ViewCompiler(userFunctions);
-    return runUpdate(
-        view.name(),
-        () ->
-            isOutdated || needsCompilation(view, catalog, compiler)
-                ? compiler.recompileView(view, catalog)
-                : view);
+  /** See {@link ViewUpdater#findTextWithSameColumns}. A reader then gets that text too. */
+  private void retainDeduplicatedColumns(ViewUpdater updater) {
+    Catalog catalog = getCatalog();
+    for (ViewDefinition view : ViewGraph.sortUpstreamFirst(views)) {
+      Optional<String> sql =
+          updater.findTextWithSameColumns(view, findChanges(view, catalog, Set.of()), catalog);
+      if (sql.isPresent()) {
+        List<TableDefinition> bound = Objects.requireNonNull(boundTables.get(view.name()));
+        addView(compiler.recompileView(view.withIdentity(view.id(), sql.get()), catalog), catalog);
+        // The added columns are still checked for names that the view uses.
+        boundTables.put(view.name(), bound);
+        catalog = getCatalog();
+      }
+    }
   }
 
-  /** Refuses a change of the table or of a function that would change the meaning of the text. */
-  private boolean needsCompilation(ViewDefinition view, Catalog catalog, ViewCompiler compiler) {
-    boolean isNeeded = false;
-    for (TableDefinition bound : Objects.requireNonNull(boundTables.get(view.name()))) {
-      isNeeded |= hasOutdatedTable(view, bound, catalog, compiler);
-    }
-    return isNeeded;
+  private ViewUpdater.Changes findChanges(
+      ViewDefinition view, Catalog catalog, Set<String> outdatedNames) {
+    List<TableDefinition> changedTables =
+        Objects.requireNonNull(boundTables.get(view.name())).stream()
+            .filter(bound -> targetNames.contains(bound.name()))
+            .filter(
+                bound ->
+                    catalog.findTable(bound.id()).filter(table -> !table.equals(bound)).isPresent())
+            .filter(bound -> readsTable(view, bound, catalog))
+            .toList();
+    return new ViewUpdater.Changes(changedTables, outdatedNames.contains(view.name()));
   }
 
-  private boolean hasOutdatedTable(
-      ViewDefinition view, TableDefinition bound, Catalog catalog, ViewCompiler compiler) {
-    TableDefinition table = catalog.findTable(bound.id()).orElseThrow();
-    if (!table.equals(bound)) {
-      compiler.checkAddedColumns(view, bound, catalog, viewGraph.readsView(catalog, view.sql()));
-    }
-    boolean hasSameEventTime =
-        table
-            .watermark()
-            .map(WatermarkDefinition::time)
-            .equals(bound.watermark().map(WatermarkDefinition::time));
-    if (table.keepsMembersOf(bound)
-        && (hasSameEventTime || !view.isByEventTime())
-        && table.computedColumns().containsAll(bound.computedColumns())
-        && view.listFunctions().allMatch(functions::contains)) {
-      return false;
-    }
-    if (!view.isDerived()) {
-      compiler.checkTextMatchesPlan(view, bound, catalog);
-    }
-    return true;
+  /** Only its text names a joined table of which it reads no stored column. */
+  private boolean readsTable(ViewDefinition view, TableDefinition table, Catalog catalog) {
+    return view.listScans().stream().anyMatch(scan -> scan.tableId() == table.id())
+        || (table.isKeyed()
+            && readersByTableName
+                .computeIfAbsent(
+                    table.name(), name -> viewGraph.collectDownstream(catalog, List.of(name)))
+                .contains(view.name()));
   }
 
   private static <T> T runUpdate(String viewName, Supplier<T> update) {
@@ -422,7 +428,10 @@ public final class CatalogEditor {
     functions.replaceAll(replacement::applyTo);
     tables.replaceAll(replacement::applyTo);
     views.replaceAll(replacement::applyTo);
-    boundTables.replaceAll((_, bound) -> bound.stream().map(replacement::applyTo).toList());
+    IdentityHashMap<List<TableDefinition>, List<TableDefinition>> copies = new IdentityHashMap<>();
+    boundTables.replaceAll(
+        (_, bound) ->
+            copies.computeIfAbsent(bound, _ -> bound.stream().map(replacement::applyTo).toList()));
   }
 
   private void dropTable(SqlDropTable statement) {

@@ -7,14 +7,14 @@ import java.util.Optional;
 import java.util.function.IntSupplier;
 
 /** Numbers the inner views of a compiled view, which have the id 0 until then. */
-final class InnerViewIds {
+public final class InnerViewIds {
   private InnerViewIds() {}
 
   /**
    * An inner view keeps the id of the one in its position in {@code previous}, so that it can keep
    * that one's running state. Each id thus always has the same reader.
    */
-  static ViewDefinition assignIds(
+  public static ViewDefinition assignIds(
       ViewDefinition view, Optional<ViewDefinition> previous, IntSupplier newIds) {
     List<ViewDefinition> previousInputs =
         previous.map(ViewDefinition::listInputs).orElse(List.of());

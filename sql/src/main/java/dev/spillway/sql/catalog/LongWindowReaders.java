@@ -1,6 +1,8 @@
 package dev.spillway.sql.catalog;
 
+import dev.spillway.engine.plan.AddedColumns;
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.PlanComparison;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.sql.diagnostic.PlanningBudget;
@@ -55,7 +57,7 @@ public final class LongWindowReaders {
       newReaderNames.removeAll(graph.collectDownstream(before, List.of(source.name())));
       for (ViewDefinition reader : longViews) {
         if (newReaderNames.contains(reader.name())
-            && !canCopyState(source, reader, before)
+            && !canCopyState(source, reader, before, after)
             && (mayKeepState(source, before, after) || mayKeepState(reader, before, after))) {
           throw new SqlException(
               ("view %1$s cannot begin to read %2$s, because their long windows would start at"
@@ -68,8 +70,11 @@ public final class LongWindowReaders {
   }
 
   private static boolean canCopyState(
-      ViewDefinition source, ViewDefinition reader, Catalog before) {
+      ViewDefinition source, ViewDefinition reader, Catalog before, Catalog after) {
     return before.findView(reader.id()).isEmpty()
+        && reader.listScans().stream()
+            .filter(scan -> scan.window().hasRunningState() && scan.findUpstreamName().isPresent())
+            .noneMatch(scan -> after.listUpstreamScans(scan).isEmpty())
         && !source.isByEventTime()
         && source.listMembers().stream()
             .noneMatch(member -> member.isDerived() && member.window().hasRunningState());
@@ -83,7 +88,9 @@ public final class LongWindowReaders {
         .filter(old -> old.tableId() == view.tableId() && old.window().equals(view.window()))
         .filter(
             old ->
-                old.hasSameAggregate(view)
+                PlanComparison.hasSameAggregate(old, view)
+                    || PlanComparison.hasSameAggregate(
+                        old, AddedColumns.removeConditions(view, before, after))
                     || view.isDerived()
                     || !table.keepsMembersOf(before.findTable(table.id()).orElseThrow()))
         .isPresent();

@@ -2,8 +2,10 @@ package dev.spillway.sql.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.NamedExpression;
 import dev.spillway.engine.plan.NamedQuery;
+import dev.spillway.engine.plan.PlanComparison;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.sql.diagnostic.PlanningBudget;
@@ -12,6 +14,7 @@ import dev.spillway.sql.parser.ScriptParser;
 import dev.spillway.sql.query.QueryBinder;
 import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -23,6 +26,8 @@ import org.apache.calcite.util.Litmus;
 
 /** Compiles the stored text of a view again, and checks that the text keeps its meaning. */
 public record ViewCompiler(UserFunctions userFunctions) {
+  private static final String HIDDEN_PREFIX = "\n";
+
   /** Returns whether the queries differ at most in white space, comments and keyword case. */
   static boolean hasSameQuery(String leftSql, String rightSql) {
     try {
@@ -30,8 +35,9 @@ public record ViewCompiler(UserFunctions userFunctions) {
           || ScriptParser.parseView(leftSql)
               .getQuery()
               .equalsDeep(ScriptParser.parseView(rightSql).getQuery(), Litmus.IGNORE);
-    } catch (StackOverflowError e) {
-      // Calcite compares a long chain of operators recursively. The new text is always correct.
+    } catch (StackOverflowError | SqlException e) {
+      // Calcite compares a long chain of operators recursively, and an earlier release may have
+      // stored a text that no longer parses. The new text is always correct.
       return false;
     }
   }
@@ -41,7 +47,47 @@ public record ViewCompiler(UserFunctions userFunctions) {
     if (!query.isPublished()) {
       throw new SqlException("it would have no aggregate, and so no rows to publish");
     }
-    return query.toView(view.name(), view.sql()).withIdentity(view.id(), view.sql());
+    return createView(query, view.name(), view.sql(), catalog).withIdentity(view.id(), view.sql());
+  }
+
+  ViewDefinition createView(
+      QueryBinder.BoundQuery query, String name, String sql, Catalog catalog) {
+    ViewDefinition view = query.toView(name, sql);
+    return view.isDerived() && userFunctions.getFeatureLevel() > 1
+        ? view.mapScans(scan -> addUpstreamAggregates(scan, catalog))
+        : view;
+  }
+
+  /**
+   * An inner deduplication has only the columns that its view reads. A reader of some of them needs
+   * all, so that it can copy the running state, and begins again whenever its upstream view does.
+   */
+  private ViewDefinition addUpstreamAggregates(ViewDefinition scan, Catalog catalog) {
+    List<ViewDefinition> sources =
+        scan
+            .findUpstreamName()
+            .filter(_ -> scan.window().hasRunningState())
+            .flatMap(catalog::findView)
+            .stream()
+            .flatMap(upstream -> tryCompile(upstream, catalog).stream())
+            .flatMap(upstream -> upstream.listScans().stream())
+            .sorted(Comparator.comparingInt(source -> source.aggregates().size()))
+            .toList();
+    for (ViewDefinition source : sources) {
+      List<Integer> indexes = PlanComparison.findAggregateIndexes(scan, source).orElse(null);
+      if (indexes != null) {
+        return scan.withAggregates(source.aggregates(), root -> renumberAggregates(root, indexes))
+            .withAggregateOf(source)
+            .withShape(scan.shape());
+      }
+    }
+    return scan;
+  }
+
+  private static Expression renumberAggregates(Expression root, List<Integer> indexes) {
+    return root instanceof Expression.AggregateReference(var type, int index)
+        ? new Expression.AggregateReference(type, indexes.get(index))
+        : root.mapArguments(argument -> renumberAggregates(argument, indexes));
   }
 
   NamedQuery recompileQuery(NamedQuery stored, Catalog catalog) {
@@ -73,43 +119,46 @@ public record ViewCompiler(UserFunctions userFunctions) {
       return;
     }
     Optional<ViewDefinition> expected = tryCompile(view, hideColumns(table, addedNames), catalog);
-    if (expected.isPresent() && !expected.equals(tryCompile(view, table, catalog))) {
+    if (expected.isPresent()
+        && tryCompile(view, table, catalog)
+            .filter(
+                actual ->
+                    PlanComparison.hasSameValues(revealColumns(expected.get(), addedNames), actual))
+            .isEmpty()) {
       throw new SqlException(
           "one of the new columns %s would take over a name that it uses".formatted(addedNames));
     }
   }
 
-  /** Refuses a text that release 0.2.0 kept although the view was replaced by another query. */
-  void checkTextMatchesPlan(ViewDefinition view, TableDefinition bound, Catalog catalog) {
-    // A text may fail only because a function has changed its types together with the table.
-    boolean hasSameFunctions = view.listFunctions().allMatch(catalog.functions()::contains);
-    PlanningBudget.checkTime();
-    ViewDefinition compiled;
-    try {
-      compiled = compileAgainst(view, bound, catalog);
-    } catch (SqlException e) {
-      if (hasSameFunctions) {
-        throw new SqlException("its stored text no longer compiles: " + e.getReason());
-      }
-      return;
-    }
-    if (!compiled.streamColumnIndexes().toList().equals(view.streamColumnIndexes().toList())) {
-      throw new SqlException("its stored text reads other columns than its running plan");
-    }
+  /** Undoes {@link #hideColumns} where a {@code *} reads the columns of a joined table by name. */
+  private static ViewDefinition revealColumns(ViewDefinition view, Set<String> names) {
+    UnaryOperator<Expression> reveal = root -> revealNames(root, names);
+    ViewDefinition revealed = view.mapRecordExpressions(reveal);
+    return revealed
+        .withAggregates(revealed.aggregates(), reveal)
+        .withInputs(view.listInputs().stream().map(input -> revealColumns(input, names)).toList());
   }
 
-  public Optional<ViewDefinition> tryCompile(
-      ViewDefinition view, TableDefinition table, Catalog catalog) {
+  private static Expression revealNames(Expression root, Set<String> names) {
+    return root instanceof Expression.Literal(var type, String text)
+            && text.startsWith(HIDDEN_PREFIX)
+            && names.contains(text.substring(HIDDEN_PREFIX.length()))
+        ? new Expression.Literal(type, text.substring(HIDDEN_PREFIX.length()))
+        : root.mapArguments(argument -> revealNames(argument, names));
+  }
+
+  /** Returns what the text of {@code view} compiles to. The result has a budget of its own. */
+  Optional<ViewDefinition> tryCompile(ViewDefinition view, Catalog catalog) {
     PlanningBudget.checkTime();
     try {
-      return Optional.of(compileAgainst(view, table, catalog));
+      return Optional.of(PlanningBudget.run(() -> recompileView(view, catalog)));
     } catch (SqlException e) {
       return Optional.empty();
     }
   }
 
-  /** The result is not retained, so it has a budget of its own. */
-  private ViewDefinition compileAgainst(
+  /** As the other overload, with {@code table} instead of its definition in {@code catalog}. */
+  public Optional<ViewDefinition> tryCompile(
       ViewDefinition view, TableDefinition table, Catalog catalog) {
     Catalog context =
         new Catalog(
@@ -121,7 +170,7 @@ public record ViewCompiler(UserFunctions userFunctions) {
             catalog.views(),
             catalog.functions(),
             catalog.queries());
-    return PlanningBudget.run(() -> recompileView(view, context));
+    return tryCompile(view, context);
   }
 
   private static Set<String> listTopLevelNames(TableDefinition table) {
@@ -133,7 +182,7 @@ public record ViewCompiler(UserFunctions userFunctions) {
 
   /** Renames the columns, so that all others keep their indexes. */
   private static TableDefinition hideColumns(TableDefinition table, Set<String> names) {
-    UnaryOperator<String> rename = name -> names.contains(name) ? "\n" + name : name;
+    UnaryOperator<String> rename = name -> names.contains(name) ? HIDDEN_PREFIX + name : name;
     List<Column> columns = new ArrayList<>();
     for (Column column : table.columns()) {
       List<String> path = new ArrayList<>(column.path());

@@ -1,12 +1,14 @@
 package dev.spillway.sql.catalog;
 
 import dev.spillway.engine.plan.Catalog;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.sql.diagnostic.PlanningBudget;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.parser.References;
 import dev.spillway.sql.parser.ScriptParser;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Finds the views and named queries of a catalog whose text names another definition. */
@@ -40,6 +43,32 @@ public final class ViewGraph {
       listReaders(catalog, pending.pop()).stream().filter(names::add).forEach(pending::push);
     }
     return names;
+  }
+
+  /** Returns the names of all that the statement {@code sql} reads, also through other views. */
+  Set<String> collectUpstream(Catalog catalog, String sql) {
+    Set<String> names = new TreeSet<>();
+    Deque<String> pending = new ArrayDeque<>(List.of(sql));
+    while (!pending.isEmpty()) {
+      findReferences(pending.pop(), "").sourceNames().stream()
+          .filter(names::add)
+          .forEach(name -> catalog.findViewSql(name).ifPresent(pending::push));
+    }
+    return names;
+  }
+
+  /**
+   * Returns {@code views} with each that has an aggregate of its own before the readers of that.
+   */
+  public static List<ViewDefinition> sortUpstreamFirst(List<ViewDefinition> views) {
+    return views.stream()
+        .sorted(
+            Comparator.comparingLong(
+                view ->
+                    view.listScans().stream()
+                        .filter(scan -> scan.findUpstreamName().isPresent())
+                        .count()))
+        .toList();
   }
 
   /** Returns whether the statement {@code sql} reads a view or a named query. */

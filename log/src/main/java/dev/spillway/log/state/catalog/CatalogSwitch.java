@@ -1,7 +1,6 @@
 package dev.spillway.log.state.catalog;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Column;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
@@ -247,14 +246,10 @@ public final class CatalogSwitch {
     long switchMillis = findSwitchMillis(changes).orElseThrow();
     for (ViewChange change : changes) {
       OutputProgress output = change.output;
+      Map<Integer, Long> keptStarts = findKeptStarts(change.view, switchMillis);
       updateEarlyVersions(change, switchMillis);
       if (hasInnerViews(output, change.view)) {
-        innerViews.switchFamily(
-            change.view,
-            switchMillis,
-            settings,
-            entryVersion,
-            (previous, scan) -> hasSameAggregate(previous, scan, switchMillis));
+        innerViews.switchFamily(change.view, switchMillis, settings, entryVersion, keptStarts);
       } else if (entryVersion > 4) {
         output.switchVersion(
             switchMillis,
@@ -262,7 +257,7 @@ public final class CatalogSwitch {
             output
                 .getVersion(switchMillis - 1)
                 .createSuccessor(change.view, settings, entryVersion)
-                .withStateStart(getStateStart(output, change.view, switchMillis)));
+                .withStateStart(getStateStart(output, change.view, switchMillis, keptStarts)));
       } else {
         output.switchVersion(
             change.earliestMillis, switchMillis, OutputVersion.forView(change.view, settings));
@@ -271,37 +266,30 @@ public final class CatalogSwitch {
     return switchMillis;
   }
 
-  /** Running state begins again at the switch, unless the new version can continue it. */
-  private long getStateStart(OutputProgress output, ViewDefinition view, long switchMillis) {
-    if (!view.window().hasRunningState()) {
-      output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
-      return 0;
+  /** Returns the start of each state that the new version continues, by the member's id. */
+  private Map<Integer, Long> findKeptStarts(ViewDefinition view, long switchMillis) {
+    if (view.listMembers().stream().noneMatch(member -> member.window().hasRunningState())) {
+      return Map.of();
     }
-    OutputVersion previous = output.getVersionBefore(switchMillis);
-    if (hasSameAggregate(previous.view().orElseThrow(), view, switchMillis)) {
-      return previous.stateStartMillis();
-    }
-    output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
-    return switchMillis;
+    return entryVersion > 9
+        ? new StateContinuity(current, next, tables, views)
+            .findStartsByArrivalTime(view, switchMillis)
+        : new Level1Switch(current, next, tables, views)
+            .findStartsByArrivalTime(view, switchMillis);
   }
 
-  /** Compares columns by their names and types, because the table may have reordered them. */
-  private boolean hasSameAggregate(
-      ViewDefinition previous, ViewDefinition view, long switchMillis) {
-    TableInput input = tables.get(view.tableId());
-    if (previous.tableId() != view.tableId() || input == null) {
-      return false;
+  /** Running state begins again at the switch, unless the new version can continue it. */
+  private static long getStateStart(
+      OutputProgress output,
+      ViewDefinition view,
+      long switchMillis,
+      Map<Integer, Long> keptStarts) {
+    Long keptMillis = keptStarts.get(view.id());
+    if (keptMillis != null) {
+      return keptMillis;
     }
-    // A scheduled change of the columns leaves it open for which ones an earlier version was made.
-    if (input.getColumnSwitchMillis() >= switchMillis
-        && !current.findScan(view.id()).equals(Optional.of(previous))) {
-      return false;
-    }
-    Map<Integer, Column> columns =
-        ViewColumns.getUsedColumns(previous, current.findTable(view.tableId()).orElseThrow());
-    TableDefinition table = next.findTable(view.tableId()).orElseThrow();
-    return table.columns().containsAll(columns.values())
-        && ViewColumns.rebindView(previous, columns, table).hasSameAggregate(view);
+    output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
+    return view.window().hasRunningState() ? switchMillis : 0;
   }
 
   /** Searches the intervals between the starts of scheduled versions, in time order. */

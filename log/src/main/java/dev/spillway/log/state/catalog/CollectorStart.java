@@ -40,9 +40,9 @@ public record CollectorStart(
   /** Allows for event times that advance a little unevenly. */
   private static final long MARGIN_MILLIS = 300;
 
-  /** Returns the output of a new view. */
-  public OutputProgress createOutput(ViewDefinition view, OutputVersion version) {
-    long startMillis = alignFirstStart(view.window(), estimateStart());
+  /** Returns the output of a new view, which starts at {@code minMillis} or later. */
+  public OutputProgress createOutput(ViewDefinition view, OutputVersion version, long minMillis) {
+    long startMillis = alignFirstStart(view.window(), Math.max(minMillis, estimateStart()));
     return new OutputProgress(
         view.getOutputId(), view.name(), version.withStateStart(startMillis), startMillis);
   }
@@ -55,18 +55,19 @@ public record CollectorStart(
 
   /**
    * Schedules {@code view}, after the {@link CatalogSwitch} of its collectors, and returns the
-   * collector that it lacks.
+   * collector that it lacks. From feature level 2, {@link EventTimeSwitch} schedules a view that
+   * exists.
    */
   public Optional<ViewDefinition> applyView(
       EventSteps steps, ViewDefinition view, ClusterSettings settings, int entryVersion) {
     OutputProgress output = steps.getOutput();
     if (steps.getLogs().isEmpty()) {
-      return Optional.of(startCollector(steps, view, Collector.getNextId(view.id())));
+      return Optional.of(startCollector(steps, view));
     }
     CollectedLog current = steps.getLogs().getLast();
     boolean keepsAggregate = Collector.collects(current.getCollector(), view);
-    if (!keepsAggregate && steps.findCheckMillis().isPresent()) {
-      resolveStart(steps, false);
+    if (!keepsAggregate) {
+      new ProvisionalStart(List.of(output), _ -> this).postponeIfPending();
     }
     OutputVersion latest = output.getLatestVersion().getValue();
     if (!keepsAggregate || !latest.view().orElseThrow().equals(view)) {
@@ -83,69 +84,58 @@ public record CollectorStart(
               .createSuccessor(view, settings, entryVersion)
               .withStateStart(keepsAggregate ? latest.stateStartMillis() : switchMillis));
     }
-    return keepsAggregate
-        ? Optional.empty()
-        : Optional.of(startCollector(steps, view, findFreeId(steps)));
+    return keepsAggregate ? Optional.empty() : Optional.of(startCollector(steps, view));
   }
 
-  private ViewDefinition startCollector(EventSteps steps, ViewDefinition view, int id) {
+  private ViewDefinition startCollector(EventSteps steps, ViewDefinition view) {
+    return startCollector(
+        steps, view, steps.getOutput().getLatestVersion().getKey() < getSafeStart());
+  }
+
+  /** Returns the collector of the latest version, and ends the span of the previous one. */
+  ViewDefinition startCollector(EventSteps steps, ViewDefinition view, boolean isProvisional) {
     long startMillis = steps.getOutput().getLatestVersion().getKey();
-    if (startMillis < getSafeStart()) {
+    if (isProvisional) {
       steps.beginCheck(getInputEndMillis(input));
     } else if (!steps.getLogs().isEmpty()) {
       steps.getLogs().getLast().limitSpan(0, startMillis);
       steps.removeCountsFrom(startMillis);
     }
-    return Collector.create(view, id, startMillis, Long.MAX_VALUE);
+    return Collector.create(view, findFreeId(steps), startMillis, Long.MAX_VALUE);
+  }
+
+  /** Gives a collector another plan for the same groups, from its first window without input. */
+  void replaceCollector(CollectedLog log, ViewDefinition collector) {
+    OutputProgress output = log.getOutput();
+    long switchMillis =
+        findFreeBoundary(
+            output, Math.max(output.getWindowStart(nowMillis), input.getEarliestSwitchMillis()));
+    output.switchVersion(
+        switchMillis, switchMillis, output.getLatestVersion().getValue().withView(collector));
   }
 
   private static int findFreeId(EventSteps steps) {
     List<Integer> usedIds = steps.getLogs().stream().map(log -> log.getCollector().id()).toList();
-    int id = usedIds.getLast();
+    int id = usedIds.isEmpty() ? Collector.getNextId(steps.getViewId()) : usedIds.getLast();
     while (usedIds.contains(id)) {
       id = Collector.getNextId(id);
     }
     return id;
   }
 
-  /**
-   * Confirms or moves a provisional start, once the earlier input is processed. Returns whether it
-   * has done either.
-   */
-  public boolean tryResolveStart(EventSteps steps) {
-    boolean isDue =
-        steps.findCheckMillis().filter(millis -> millis <= getProcessedMillis()).isPresent();
-    if (isDue) {
-      resolveStart(
-          steps,
-          input.getWatermark().getInputBoundMillis()
-              < steps.getLogs().getLast().getAssignment().startMillis());
-    }
-    return isDue;
+  /** Returns whether the input that the latest collector of {@code steps} misses is processed. */
+  boolean isCheckDue(EventSteps steps) {
+    return steps.findCheckMillis().filter(millis -> millis <= getProcessedMillis()).isPresent();
   }
 
-  private void resolveStart(EventSteps steps, boolean isConfirmed) {
-    OutputProgress output = steps.getOutput();
-    List<CollectedLog> logs = steps.getLogs();
-    long startMillis = output.getLatestVersion().getKey();
-    if (!isConfirmed) {
-      long safeMillis = Math.max(startMillis, getSafeStart());
-      OutputVersion previous = output.getVersion(startMillis - 1);
-      startMillis =
-          output.getVersions().size() == 1
-              ? alignFirstStart(previous.view().orElseThrow().window(), safeMillis)
-              : previous.alignEnd(safeMillis - 1);
-      output.postponeLatestVersion(startMillis);
-      logs.getLast().limitSpan(startMillis, Long.MAX_VALUE);
-    }
-    if (logs.size() > 1) {
-      logs.get(logs.size() - 2).limitSpan(0, startMillis);
-    }
-    steps.endCheck(startMillis);
+  /** Returns whether all event times of that input are before the collector's span. */
+  boolean isConfirmed(EventSteps steps) {
+    return input.getWatermark().getInputBoundMillis()
+        < steps.getLogs().getLast().getAssignment().startMillis();
   }
 
   /** Returns the first step boundary from {@code minMillis} after which no step has an interval. */
-  private static long findFreeBoundary(OutputProgress output, long minMillis) {
+  static long findFreeBoundary(OutputProgress output, long minMillis) {
     long freeMillis =
         Math.max(
             minMillis,
@@ -163,7 +153,7 @@ public record CollectorStart(
   /**
    * Returns an event time that is probably after that of all events that a new collector misses.
    */
-  private long estimateStart() {
+  long estimateStart() {
     if (getInputEndMillis(input) > nowMillis + MAX_CHECK_DELAY_MILLIS) {
       return getSafeStart();
     }
@@ -178,7 +168,7 @@ public record CollectorStart(
   }
 
   /** Returns an event time that certainly is, or 0 if there are no such events. */
-  private long getSafeStart() {
+  long getSafeStart() {
     return getSafeStart(table, input);
   }
 

@@ -2,7 +2,7 @@ package dev.spillway.log.state.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
-import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.ColumnBindings;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.window.CollectedLog;
@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * It sees a <em>scan catalog</em>, in which they stand for their views.
  */
 public final class CollectorTable {
+  /** Each new event time doubles the time expression of the earlier collectors. */
+  private static final int MAX_COUNT_BEFORE_NEW_TIME = 8;
+
   private final Map<Integer, TableInput> tables;
   private final Map<Integer, OutputProgress> views;
   private final NavigableMap<Integer, OutputProgress> outputs = new TreeMap<>();
@@ -91,7 +94,7 @@ public final class CollectorTable {
       for (CollectedLog log : getSteps(view.id()).getLogs()) {
         // Only a table without input can lose the columns of a collector.
         ViewDefinition collector =
-            rebind(log.getCollector(), current, next)
+            ColumnBindings.tryRebindView(log.getCollector(), current, next)
                 .orElseGet(
                     () -> Collector.create(view, log.getCollector().id(), 0, Long.MAX_VALUE));
         collectors.add(collector);
@@ -127,7 +130,7 @@ public final class CollectorTable {
   }
 
   /** Returns why the views by event time cannot follow {@code next}. */
-  public Optional<String> findRefusalReason(Catalog current, Catalog next) {
+  public Optional<String> findRefusalReason(Catalog current, Catalog next, boolean isLevel1) {
     for (ViewDefinition view : next.views()) {
       if (current.findView(view.id()).filter(old -> !hasSameClock(old, view)).isPresent()) {
         return Optional.of(
@@ -140,12 +143,15 @@ public final class CollectorTable {
       TableDefinition table = next.findTable(view.tableId()).orElseThrow();
 
       if (Objects.requireNonNull(tables.get(table.id())).hasEventTimes()
-          && logs.stream().anyMatch(log -> rebind(log.getCollector(), current, next).isEmpty())) {
+          && logs.stream()
+              .anyMatch(
+                  log ->
+                      ColumnBindings.tryRebindView(log.getCollector(), current, next).isEmpty())) {
         return Optional.of(
             "the open windows of view %s need the present columns of table %s; replace the view first and the table once that has taken effect, or drop the view in a separate script"
                 .formatted(view.name(), table.name()));
       }
-      if (!hasSameAggregate(view, current, next) && logs.size() >= Collector.MAX_NUMBER) {
+      if (logs.size() >= getMaxCollectorCount(view, current, next, isLevel1)) {
         return Optional.of(
             "view %s has %d replacements that have not taken effect; wait for them"
                 .formatted(view.name(), logs.size() - 1));
@@ -154,19 +160,24 @@ public final class CollectorTable {
     return Optional.empty();
   }
 
-  /**
-   * Returns {@code view}, which is compiled for {@code current}, for the columns of {@code next}.
-   */
-  static Optional<ViewDefinition> rebind(ViewDefinition view, Catalog current, Catalog next) {
-    Map<Integer, Column> columns =
-        ViewColumns.getUsedColumns(view, current.findTable(view.tableId()).orElseThrow());
-    return next.findTable(view.tableId())
-        .filter(table -> table.columns().containsAll(columns.values()))
-        .map(table -> ViewColumns.rebindView(view, columns, table));
+  /** Returns with how many collectors {@code scan} can no longer follow {@code next}. */
+  private static int getMaxCollectorCount(
+      ViewDefinition scan, Catalog current, Catalog next, boolean isLevel1) {
+    if (!isLevel1
+        && ColumnBindings.tryRebindView(current.findScan(scan.id()).orElseThrow(), current, next)
+            .filter(old -> old.window().eventTime().equals(scan.window().eventTime()))
+            .isEmpty()) {
+      return MAX_COUNT_BEFORE_NEW_TIME;
+    }
+    List<ViewDefinition> scans =
+        !isLevel1 ? next.findEnclosingView(scan.id()).orElseThrow().listScans() : List.of(scan);
+    return scans.stream().allMatch(other -> hasSameAggregate(other, current, next))
+        ? Integer.MAX_VALUE
+        : Collector.MAX_NUMBER;
   }
 
   private static boolean hasSameAggregate(ViewDefinition view, Catalog current, Catalog next) {
-    return rebind(current.findScan(view.id()).orElseThrow(), current, next)
+    return ColumnBindings.tryRebindView(current.findScan(view.id()).orElseThrow(), current, next)
         .filter(view::hasSameAggregate)
         .isPresent();
   }

@@ -1,7 +1,6 @@
 package dev.spillway.log.state.catalog;
 
 import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.Window;
@@ -18,8 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -47,6 +44,13 @@ public final class InnerViewTable {
     return root.findDerivedInput().isEmpty()
         ? List.of(root)
         : views.values().stream().filter(view -> listReaders(view).getLast().equals(root)).toList();
+  }
+
+  /** Returns the outputs of the latest version of the family of {@code output}, the root last. */
+  public List<OutputProgress> listLatestMembers(OutputProgress output) {
+    return getLatestView(listReaders(output).getLast()).listMembers().stream()
+        .map(member -> getOutput(member.id()))
+        .toList();
   }
 
   /** Returns all views, each inner one before its reader, and otherwise by id. */
@@ -82,14 +86,16 @@ public final class InnerViewTable {
             results.stream().flatMap(List::stream).toList());
   }
 
-  /** Adds the outputs of a new view that is derived. */
+  /** Adds the outputs of a new view that is derived, from {@code minMillis} or later. */
   public void startFamily(
       ViewDefinition root,
       Catalog catalog,
       ClusterSettings settings,
+      int entryVersion,
       LostHistory lost,
+      long minMillis,
       long nowMillis) {
-    long earliestMillis = 0;
+    long earliestMillis = minMillis;
     for (ViewDefinition scan : root.listScans()) {
       TableDefinition table = catalog.findTable(scan.tableId()).orElseThrow();
       earliestMillis =
@@ -104,7 +110,10 @@ public final class InnerViewTable {
     long startMillis =
         earliestMillis == 0 ? 0 : findCommonStart(root, settings, earliestMillis, openMillis);
     for (ViewDefinition member : root.listMembers()) {
-      OutputVersion version = OutputVersion.forView(member, settings);
+      OutputVersion version =
+          entryVersion > 9 && member.id() == root.id()
+              ? OutputVersion.forView(member, settings).withKafkaKeyPartitions()
+              : OutputVersion.forView(member, settings);
       // Without earlier input, each has its usual bounds. Events decide where event time begins.
       boolean hasOwnStart = startMillis == 0 && !root.isByEventTime();
       addOutput(
@@ -153,19 +162,15 @@ public final class InnerViewTable {
   /**
    * Schedules {@code root} from {@code switchMillis}, before which all versions so far start.
    *
-   * @param hasSameScan compares the aggregates of two versions of a member that reads a table
+   * @param keptStarts the start of each running state that continues, by the id of its member
    */
   void switchFamily(
       ViewDefinition root,
       long switchMillis,
       ClusterSettings settings,
       int entryVersion,
-      BiPredicate<ViewDefinition, ViewDefinition> hasSameScan) {
+      Map<Integer, Long> keptStarts) {
     OutputProgress rootOutput = getOutput(root.id());
-    boolean keepsState =
-        root.listMembers().stream()
-            .filter(member -> member.window().hasRunningState())
-            .allMatch(member -> keepsAggregate(member, switchMillis, hasSameScan));
     for (OutputProgress output : listFamily(rootOutput)) {
       output
           .findInnerRole()
@@ -183,10 +188,8 @@ public final class InnerViewTable {
             rootOutput.getLostHistory());
         continue;
       }
-      long stateStartMillis = switchMillis;
-      if (keepsState && member.window().hasRunningState()) {
-        stateStartMillis = output.getVersionBefore(switchMillis).stateStartMillis();
-      } else {
+      long stateStartMillis = keptStarts.getOrDefault(member.id(), switchMillis);
+      if (!keptStarts.containsKey(member.id())) {
         output.findStateLog().ifPresent(log -> log.cancelCopy(switchMillis));
       }
       output.switchVersion(
@@ -198,94 +201,6 @@ public final class InnerViewTable {
               .withStateStart(stateStartMillis));
     }
     assignRoles(root);
-  }
-
-  /** Returns whether {@code member} aggregates the same input as before, in the same way. */
-  private boolean keepsAggregate(
-      ViewDefinition member,
-      long switchMillis,
-      BiPredicate<ViewDefinition, ViewDefinition> hasSameScan) {
-    Optional<ViewDefinition> previous = findPrevious(member, switchMillis);
-    if (previous.filter(old -> old.listInputs().size() == member.listInputs().size()).isEmpty()) {
-      return false;
-    }
-    if (!member.isDerived()) {
-      return hasSameScan.test(previous.get(), member);
-    }
-    return previous.get().hasSameAggregate(member)
-        && member.listInputs().stream()
-            .allMatch(
-                input ->
-                    keepsAggregate(input, switchMillis, hasSameScan)
-                        && findPrevious(input, switchMillis)
-                            .filter(input::hasSameSelection)
-                            .isPresent());
-  }
-
-  private Optional<ViewDefinition> findPrevious(ViewDefinition member, long switchMillis) {
-    return Optional.ofNullable(views.get(member.id()))
-        .flatMap(output -> output.getVersionBefore(switchMillis).view());
-  }
-
-  /**
-   * Returns why a family by event time cannot follow {@code next}. Each of its scans would switch
-   * at a time that follows from its own table, so only the view that publishes can change.
-   */
-  public Optional<String> findRefusalReason(Catalog current, Catalog next) {
-    for (ViewDefinition view : next.views()) {
-      ViewDefinition old = current.findView(view.id()).orElse(view);
-      if (old.isByEventTime()
-          && view.isByEventTime()
-          && (old.isDerived() || view.isDerived())
-          && current.findView(view.id()).isPresent()
-          && !(old.window().equals(view.window()) && hasSameInputs(old, view, current, next))) {
-        return Optional.of(
-            "view %s is by event time, so a replacement cannot change its window, its inner aggregations or the columns that it reads of them; give the new view another name, or drop and create it in separate scripts"
-                .formatted(view.name()));
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** The columns of their tables may have moved, and their functions may be replaced. */
-  private static boolean hasSameInputs(
-      ViewDefinition old, ViewDefinition view, Catalog current, Catalog next) {
-    ViewDefinition rebound =
-        old.mapScans(
-            scan ->
-                CollectorTable.rebind(scan, current, next)
-                    .orElse(scan)
-                    .mapRecordExpressions(root -> rebindFunctions(root, next)));
-    return rebound.listInputs().equals(view.listInputs());
-  }
-
-  private static Expression rebindFunctions(Expression root, Catalog catalog) {
-    Expression copy = root.mapArguments(argument -> rebindFunctions(argument, catalog));
-    return copy instanceof Expression.UdfCall(var type, var function, var arguments)
-        ? new Expression.UdfCall(
-            type, catalog.findFunction(function.name()).orElse(function), arguments)
-        : copy;
-  }
-
-  /** Schedules a view by event time that is derived, and has passed {@link #findRefusalReason}. */
-  public void switchByEventTime(ViewDefinition root, ClusterSettings settings, int entryVersion) {
-    OutputProgress output = getOutput(root.id());
-    if (root.isDerived() && !getLatestView(output).equals(root)) {
-      Map.Entry<Long, OutputVersion> latest = output.getLatestVersion();
-      long freeMillis = getFreeMillis(output);
-      long switchMillis =
-          freeMillis <= latest.getKey()
-              ? latest.getKey()
-              : root.window().getStepEnd(freeMillis - 1);
-      boolean keepsState = getLatestView(output).hasSameAggregate(root);
-      output.switchVersion(
-          switchMillis,
-          switchMillis,
-          latest
-              .getValue()
-              .createSuccessor(root, settings, entryVersion)
-              .withStateStart(keepsState ? latest.getValue().stateStartMillis() : switchMillis));
-    }
   }
 
   /** Makes the running state of the inner views of {@code join} begin again, and returns when. */
@@ -306,7 +221,7 @@ public final class InnerViewTable {
   }
 
   /** Returns a time after all windows of {@code output} that have input or are finished. */
-  private static long getFreeMillis(OutputProgress output) {
+  static long getFreeMillis(OutputProgress output) {
     long freeMillis =
         Math.max(
             output.getNextWindowStart(),

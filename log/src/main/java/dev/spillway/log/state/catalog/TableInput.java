@@ -3,6 +3,7 @@ package dev.spillway.log.state.catalog;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.ColumnBindings;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
@@ -92,7 +93,7 @@ public final class TableInput {
     if (entryVersion < 7 || pending.isEmpty() || (entryVersion > 7 && splitsWindow)) {
       return false;
     }
-    Collection<Column> columns = ViewColumns.getUsedColumns(view, latest).values();
+    Collection<Column> columns = ColumnBindings.getUsedColumns(view, latest).values();
     return pending.values().stream()
         .allMatch(table -> Set.copyOf(table.columns()).containsAll(columns));
   }

@@ -3,8 +3,8 @@ package dev.spillway.log.state.catalog;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.engine.plan.Column;
+import dev.spillway.engine.plan.ColumnBindings;
 import dev.spillway.engine.plan.EarlierColumns;
-import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.PlanEncoding;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.TablePlan;
@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
@@ -33,17 +32,14 @@ public final class ViewColumns {
    */
   private record EarlyVersion(
       int viewId, long startMillis, long endMillis, Map<Integer, Column> columnByIndex) {
+    boolean contains(long timeMillis) {
+      return startMillis <= timeMillis && timeMillis < endMillis;
+    }
+
     EarlyVersion endBy(long maxEndMillis) {
       return new EarlyVersion(
           viewId, startMillis, Math.min(endMillis, maxEndMillis), columnByIndex);
     }
-  }
-
-  /** Returns the columns of {@code table} that {@code view} reads, by index. */
-  public static Map<Integer, Column> getUsedColumns(ViewDefinition view, TableDefinition table) {
-    Map<Integer, Column> columns = new TreeMap<>();
-    view.streamColumnIndexes().forEach(index -> columns.put(index, table.columns().get(index)));
-    return columns;
   }
 
   /** Lets the window of a view that ends at {@code endMillis} keep the columns that it has had. */
@@ -58,7 +54,16 @@ public final class ViewColumns {
   public void addEarlyVersion(
       ViewDefinition view, TableDefinition table, long startMillis, long endMillis) {
     earlyVersions.add(
-        new EarlyVersion(view.id(), startMillis, endMillis, getUsedColumns(view, table)));
+        new EarlyVersion(
+            view.id(), startMillis, endMillis, ColumnBindings.getUsedColumns(view, table)));
+  }
+
+  /** Returns the columns that a view reads at {@code timeMillis}, if that version is early. */
+  Optional<Map<Integer, Column>> findEarlyColumns(int viewId, long timeMillis) {
+    return earlyVersions.stream()
+        .filter(version -> version.viewId == viewId && version.contains(timeMillis))
+        .map(EarlyVersion::columnByIndex)
+        .findFirst();
   }
 
   /** Ends the early versions of a view at the start of its next version. */
@@ -86,7 +91,7 @@ public final class ViewColumns {
     }
     Map<Integer, EarlyVersion> earlyById = new HashMap<>();
     earlyVersions.stream()
-        .filter(version -> version.startMillis <= timeMillis && timeMillis < version.endMillis)
+        .filter(version -> version.contains(timeMillis))
         .forEach(version -> earlyById.put(version.viewId, version));
     return new TablePlan(
         table,
@@ -94,29 +99,14 @@ public final class ViewColumns {
             .map(
                 view ->
                     Optional.ofNullable(earlyById.get(view.id()))
-                        .map(version -> rebindView(view, version.columnByIndex, table))
+                        .map(
+                            version ->
+                                ColumnBindings.rebindScan(view, version.columnByIndex, table))
                         .orElse(view))
             .toList(),
         viewIdsByColumnCount.entrySet().stream()
             .map(entry -> new EarlierColumns(entry.getKey(), entry.getValue()))
             .toList());
-  }
-
-  /** Makes {@code view}, which reads {@code columnByIndex}, read those columns of {@code table}. */
-  static ViewDefinition rebindView(
-      ViewDefinition view, Map<Integer, Column> columnByIndex, TableDefinition table) {
-    Map<Integer, Integer> indexes = new HashMap<>();
-    columnByIndex.forEach((index, column) -> indexes.put(index, table.columns().indexOf(column)));
-    if (indexes.entrySet().stream().allMatch(entry -> entry.getKey().equals(entry.getValue()))) {
-      return view;
-    }
-    return view.mapRecordExpressions(expression -> rebindColumns(expression, indexes));
-  }
-
-  private static Expression rebindColumns(Expression root, Map<Integer, Integer> indexes) {
-    return root instanceof Expression.ColumnReference(var type, int index)
-        ? new Expression.ColumnReference(type, Objects.requireNonNull(indexes.get(index)))
-        : root.mapArguments(argument -> rebindColumns(argument, indexes));
   }
 
   void restore(WireReader reader) {

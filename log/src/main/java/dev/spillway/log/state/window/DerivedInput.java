@@ -137,6 +137,7 @@ public final class DerivedInput {
       if (readMillis == 0 && output.getNextWindowStart() == 0) {
         // The first events of a table decide where its windows of event time begin.
         output.startAt(output.getWindowStart(startMillis));
+        view = output.getVersion(startMillis).view().orElseThrow();
       }
       readWindows(view, startMillis, effects);
     }

@@ -247,6 +247,15 @@ public final class OutputProgress {
     return versions.lastEntry();
   }
 
+  /** Returns the start of the latest version, if its running state has no earlier input. */
+  public Optional<Long> findStateRestart() {
+    long startMillis = getLatestVersion().getKey();
+    return findStateLog()
+        .filter(log -> startMillis > 0 && !log.isCopied(startMillis))
+        .map(_ -> getLatestVersion().getValue().stateStartMillis())
+        .filter(millis -> millis == startMillis);
+  }
+
   /** Returns whether a version reads the table, now or after a switch. */
   public boolean readsTable(int tableId) {
     return versions.values().stream().anyMatch(version -> version.tableId() == tableId);
@@ -336,11 +345,15 @@ public final class OutputProgress {
         (_, version) -> version.withView(mapper.apply(version.view().orElseThrow())));
   }
 
-  /** Lets the latest version, and its state, begin at the later time {@code startMillis}. */
+  /**
+   * Lets the latest version, and a state that begins with it, begin later, at {@code startMillis}.
+   */
   public void postponeLatestVersion(long startMillis) {
-    OutputVersion latest = Objects.requireNonNull(versions.pollLastEntry()).getValue();
+    Map.Entry<Long, OutputVersion> entry = Objects.requireNonNull(versions.pollLastEntry());
+    OutputVersion latest = entry.getValue();
+    boolean continuesState = latest.stateStartMillis() < entry.getKey();
     nextWindowStart = versions.isEmpty() ? startMillis : nextWindowStart;
-    versions.put(startMillis, latest.withStateStart(startMillis));
+    versions.put(startMillis, continuesState ? latest : latest.withStateStart(startMillis));
   }
 
   /**

@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param partitionKeys the indexes of the group keys whose hash selects a row's partition, as in
  *     the view's earlier versions. It is empty if a row's result group selects it
  * @param partitionKeyTypes the earlier types of those keys, or none if the present ones give the
- *     same hash
+ *     same hash. A join with one Kafka key has it to hash that key as a view without others does
  * @param windowMillis the length of a window, or of a step
  * @param stateStartMillis when its running state began, which can be in an earlier version. It is 0
  *     if its table had no input before, or if it has no such state
@@ -69,7 +69,10 @@ public record OutputVersion(
     ViewDefinition current = view.orElseThrow();
     int nextPartitionCount = settings.getResultGroupCount(next);
     if (entryVersion > 7 && usesOnlyFirstPartition()) {
-      boolean isPinned = nextPartitionCount > 1 && PartitionKeys.hasSameKeys(current, next);
+      boolean isPinned =
+          nextPartitionCount > 1
+              && (PartitionKeys.hasSameKeys(current, next)
+                  || (entryVersion > 9 && PartitionKeys.hasSameKafkaKey(current, next)));
       return new OutputVersion(
           next.getSourceId(),
           next.windowMillis(),
@@ -82,13 +85,25 @@ public record OutputVersion(
         partitionKeys.isEmpty() && partitionCount > 1
             ? PartitionKeys.listDefaultKeys(current)
             : partitionKeys;
-    List<Integer> keys = PartitionKeys.translateKeys(currentKeys, current, next);
+    List<Integer> keys =
+        Optional.of(PartitionKeys.translateKafkaKeys(currentKeys, current, next))
+            .filter(translated -> entryVersion > 9 && !translated.isEmpty())
+            .orElseGet(() -> PartitionKeys.translateKeys(currentKeys, current, next));
+    if (entryVersion > 9 && keys.isEmpty()) {
+      return forView(next, settings).withKafkaKeyPartitions();
+    }
     List<DataType> currentTypes =
         partitionKeyTypes.isEmpty()
             ? PartitionKeys.listTypes(currentKeys, current)
             : partitionKeyTypes;
+    boolean needsTypes =
+        entryVersion > 9
+            && PartitionKeys.isOnlyKeyOfJoin(keys, next)
+            && (current.groupKeys().size() == 1 || !partitionKeyTypes.isEmpty());
     List<DataType> types =
-        entryVersion > 6 ? PartitionKeys.listRetainedTypes(currentTypes, keys, next) : List.of();
+        entryVersion > 6
+            ? PartitionKeys.listRetainedTypes(currentTypes, keys, next, needsTypes)
+            : List.of();
     boolean isDefault =
         nextPartitionCount > 1
             && types.isEmpty()
@@ -100,6 +115,24 @@ public record OutputVersion(
         Optional.of(next),
         isDefault ? List.of() : keys,
         types);
+  }
+
+  /**
+   * Returns a copy that hashes the Kafka key as a plain aggregation would, if a join's result
+   * groups depend on other values. No replacement without that join could compute those.
+   */
+  public OutputVersion withKafkaKeyPartitions() {
+    ViewDefinition join = view.orElseThrow();
+    List<Integer> keys = PartitionKeys.listKafkaKeys(join).stream().sorted().toList();
+    if (keys.isEmpty()
+        || join.topK().isPresent()
+        || join.findFanOut().isEmpty()
+        || keys.containsAll(PartitionKeys.listDefaultKeys(join))) {
+      return this;
+    }
+    List<DataType> types = keys.size() == 1 ? PartitionKeys.listTypes(keys, join) : List.of();
+    return new OutputVersion(
+        tableId, windowMillis, partitionCount, view, keys, types, stateStartMillis);
   }
 
   boolean isByEventTime() {
@@ -149,7 +182,7 @@ public record OutputVersion(
     return timeMillis - Math.floorMod(timeMillis, StageGraph.PANE_MILLIS);
   }
 
-  OutputVersion withView(ViewDefinition other) {
+  public OutputVersion withView(ViewDefinition other) {
     return new OutputVersion(
         tableId,
         windowMillis,

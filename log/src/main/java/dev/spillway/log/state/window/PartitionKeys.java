@@ -38,6 +38,45 @@ final class PartitionKeys {
     return current.groupKeys().equals(next.groupKeys()) ? keys : List.of();
   }
 
+  /**
+   * As {@link #translateKeys}, by the names in the Kafka key. A join has further group keys, which
+   * no consumer sees.
+   */
+  static List<Integer> translateKafkaKeys(
+      List<Integer> keys, ViewDefinition current, ViewDefinition next) {
+    List<Integer> currentKeys = listKafkaKeys(current);
+    if (!hasSameKafkaKey(current, next) || !currentKeys.containsAll(keys)) {
+      return List.of();
+    }
+    List<String> currentNames = listKafkaKeyNames(current);
+    List<String> nextNames = listKafkaKeyNames(next);
+    return keys.stream()
+        .map(key -> nextNames.indexOf(currentNames.get(currentKeys.indexOf(key))))
+        .map(listKafkaKeys(next)::get)
+        .toList();
+  }
+
+  static boolean hasSameKafkaKey(ViewDefinition current, ViewDefinition next) {
+    List<String> names = listKafkaKeyNames(current);
+    return !names.isEmpty() && Set.copyOf(names).equals(Set.copyOf(listKafkaKeyNames(next)));
+  }
+
+  /** Returns the indexes of the group keys that form the Kafka key, in its order. */
+  static List<Integer> listKafkaKeys(ViewDefinition view) {
+    return view.listKeyOutputs().stream()
+        .map(output -> ((Expression.GroupKeyReference) output.expression()).index())
+        .toList();
+  }
+
+  private static List<String> listKafkaKeyNames(ViewDefinition view) {
+    return view.listKeyOutputs().stream().map(NamedExpression::name).toList();
+  }
+
+  /** Returns whether {@code keys} is one key, from which all other group keys of a join follow. */
+  static boolean isOnlyKeyOfJoin(List<Integer> keys, ViewDefinition view) {
+    return view.findFanOut().isPresent() && keys.size() == 1 && keys.equals(listKafkaKeys(view));
+  }
+
   static boolean hasSameKeys(ViewDefinition current, ViewDefinition next) {
     return !current.groupKeys().isEmpty() && !translateKeys(List.of(0), current, next).isEmpty();
   }
@@ -48,10 +87,11 @@ final class PartitionKeys {
 
   /**
    * Returns the types as which {@code next} must hash its {@code keys}, so that an exact number
-   * keeps the hash that it had with {@code currentTypes}. It is empty if their own types do that.
+   * keeps the hash that it had with {@code currentTypes}. Unless {@code isRequired}, it is empty if
+   * their own types do that.
    */
   static List<DataType> listRetainedTypes(
-      List<DataType> currentTypes, List<Integer> keys, ViewDefinition next) {
+      List<DataType> currentTypes, List<Integer> keys, ViewDefinition next, boolean isRequired) {
     List<DataType> types = new ArrayList<>(listTypes(keys, next));
     boolean changesHash = false;
     for (int index = 0; index < types.size(); index++) {
@@ -64,7 +104,7 @@ final class PartitionKeys {
         types.set(index, current);
       }
     }
-    return changesHash ? List.copyOf(types) : List.of();
+    return changesHash || isRequired ? List.copyOf(types) : List.of();
   }
 
   /** A key that is no output is named by its index. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The past of a long window, which a new reader takes from its upstream view. Both have the same
@@ -33,12 +34,16 @@ public record StateCopy(
    * join must cover the same time, so either all of its scans do, or none.
    */
   public static void planCopies(
-      ViewDefinition view, Catalog catalog, Map<Integer, OutputProgress> outputs) {
+      ViewDefinition view,
+      Catalog catalog,
+      Map<Integer, OutputProgress> outputs,
+      int entryVersion) {
     List<StateCopy> copies = new ArrayList<>();
     List<Long> windowStarts = new ArrayList<>();
     for (ViewDefinition scan : view.listScans()) {
       long startMillis = Objects.requireNonNull(outputs.get(scan.id())).getNextWindowStart();
-      Optional<OutputProgress> source = findSource(scan, catalog, outputs, startMillis);
+      Optional<OutputProgress> source =
+          findSource(scan, catalog, outputs, startMillis, entryVersion);
       if (source.isEmpty()) {
         return;
       }
@@ -61,18 +66,33 @@ public record StateCopy(
     }
   }
 
+  /**
+   * Returns when the latest of the states begins that the new {@code view} reads, or 0. A reader
+   * that started before it would have rows of a time that its upstream view lacks.
+   */
+  public static long getUpstreamStart(
+      ViewDefinition view, Catalog catalog, Map<Integer, OutputProgress> outputs) {
+    return view.listScans().stream()
+        .filter(scan -> scan.window().hasRunningState() || scan.window().isLong())
+        .flatMap(scan -> catalog.listUpstreamScans(scan).stream())
+        .flatMap(upstream -> Stream.ofNullable(outputs.get(upstream.id())))
+        .mapToLong(source -> source.getLatestVersion().getValue().stateStartMillis())
+        .max()
+        .orElse(0);
+  }
+
   /** The upstream view must have the aggregate of the catalog before {@code startMillis} too. */
   private static Optional<OutputProgress> findSource(
       ViewDefinition scan,
       Catalog catalog,
       Map<Integer, OutputProgress> outputs,
-      long startMillis) {
+      long startMillis,
+      int entryVersion) {
     if (scan.isByEventTime() || !scan.window().hasRunningState()) {
       return Optional.empty();
     }
-    return scan.findUpstreamName().flatMap(catalog::findView).stream()
-        .flatMap(upstream -> upstream.listScans().stream())
-        .filter(scan::hasSameAggregate)
+    return catalog.listUpstreamScans(scan).stream()
+        .filter(upstream -> entryVersion > 9 || scan.hasSameAggregate(upstream))
         .map(upstream -> Objects.requireNonNull(outputs.get(upstream.id())))
         .filter(
             source -> {

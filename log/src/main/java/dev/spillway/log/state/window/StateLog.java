@@ -214,6 +214,22 @@ public final class StateLog {
     restarts.add(timeMillis);
   }
 
+  /** Moves each restart inside an unpublished step to the end of that step. */
+  public void alignRestarts() {
+    NavigableSet<Long> pending = restarts.tailSet(getUnpublishedMillis(), false);
+    if (pending.isEmpty()) {
+      return;
+    }
+    List<Long> aligned = pending.stream().map(millis -> output.getWindowEnd(millis - 1)).toList();
+    pending.clear();
+    restarts.addAll(aligned);
+  }
+
+  /** Returns whether the state with {@code stateStartMillis} has, or waits for, a copied past. */
+  public boolean isCopied(long stateStartMillis) {
+    return copy != null && copy.startMillis() == stateStartMillis;
+  }
+
   /** Returns the latest restart before {@code endMillis}, or 0. */
   long getRestartBefore(long endMillis) {
     return Objects.requireNonNullElse(restarts.lower(endMillis), 0L);

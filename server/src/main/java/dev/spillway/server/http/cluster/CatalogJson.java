@@ -158,6 +158,15 @@ final class CatalogJson {
         ((ObjectNode) changes.get(changes.size() - 1))
             .put("start_time", Json.formatTime(startMillis));
       }
+      Long stateStartMillis = result.stateStarts().get(view.id());
+      if (stateStartMillis != null) {
+        // A view can keep its plan and its text, although it now reads other columns.
+        ObjectNode change =
+            before.views().contains(view)
+                ? addChange(changes, "replaced", "view", view.name())
+                : (ObjectNode) changes.get(changes.size() - 1);
+        change.put("state_start_time", Json.formatTime(stateStartMillis));
+      }
     }
   }
 

@@ -49,6 +49,12 @@ public final class History {
         checker -> checker instanceof RetainedInput || checker instanceof NoStaleState);
   }
 
+  /** For a run with other tables and views than those of its schema, which the checkers assume. */
+  public void replaceCheckers(Checker checker) {
+    checkers.clear();
+    checkers.add(checker);
+  }
+
   public void addChecker(Checker checker) {
     checkers.add(checker);
   }

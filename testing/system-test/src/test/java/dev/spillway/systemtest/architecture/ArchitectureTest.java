@@ -154,7 +154,7 @@ class ArchitectureTest {
   @CsvSource({
     "codec,     ''",
     "engine,    codec",
-    "sql,       codec engine.plan engine.regex engine.stage",
+    "sql,       codec engine.plan engine.regex.. engine.stage",
     "transport, codec",
     "log,       codec transport engine.batch engine.eventtime engine.mirror engine.plan engine.stage",
     "worker,    codec transport.. engine engine.mirror engine.plan",

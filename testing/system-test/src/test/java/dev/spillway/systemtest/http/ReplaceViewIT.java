@@ -101,6 +101,46 @@ class ReplaceViewIT {
     }
   }
 
+  @Test
+  void responseNamesOnlyTheViewsWhoseStateBeginsAgain() throws Exception {
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW %s AS SELECT %s AS quantity FROM orders %s;";
+    String condition = "WHERE COALESCE(repair_for, 'totals') = 'totals'";
+    try (LocalCluster cluster = LocalCluster.builder(directory).withNodes(1).start()) {
+      cluster.executeSql(
+          0,
+          TABLE.formatted("", COLUMNS)
+              + view.formatted("totals", "SUM(quantity)", "")
+              + view.formatted("extremes", "MAX(quantity)", ""));
+      Orders.sendEvents(cluster, 0, Orders.formatEvent("a", 900), "Idempotency-Key", "first");
+
+      JsonNode response =
+          cluster.executeSql(
+              0,
+              "ALTER TABLE orders ADD repair_for STRING;"
+                  + view.formatted("totals", "SUM(quantity)", condition)
+                  + view.formatted("extremes", "MIN(quantity)", ""));
+
+      assertThat(response.path("changes").valueStream())
+          .filteredOn(change -> change.has("state_start_time"))
+          .extracting(change -> change.path("name").asText())
+          .containsExactly("extremes");
+      await().until(() -> Instant.now().isAfter(getTime(response, "effective_time")));
+      String repairs =
+          """
+          {"quantity": 7, "repair_for": "other"}
+          {"quantity": 20, "repair_for": "totals"}""";
+      Orders.sendEvents(cluster, 0, repairs, "Idempotency-Key", "second");
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () ->
+                  assertThat(Orders.awaitWindows(cluster, 0, "totals"))
+                      .flatMap(window -> window.path("rows").valueStream().toList())
+                      .extracting(row -> row.path("quantity").asInt())
+                      .containsExactly(900, 920));
+    }
+  }
+
   private static String formatView(String modifier, int version, String seconds, String keys) {
     return """
         CREATE %s VIEW totals AS SELECT %d AS version, SUM(quantity) AS quantity %s
