@@ -17,7 +17,6 @@ import dev.spillway.dataflow.table.MirrorFeed;
 import dev.spillway.dataflow.table.TableReader;
 import dev.spillway.log.LogListener;
 import dev.spillway.log.ReplicatedLog;
-import dev.spillway.log.ResultSpace;
 import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.SliceInput;
@@ -95,9 +94,7 @@ public final class Dataflow {
     metrics = new DataflowMetrics(registry);
     spillArea =
         new SpillArea(
-            environment.spillDisk(),
-            ResultSpace.getMinFreeBytes(environment.reservedDiskBytes()),
-            metrics.spilledBytes);
+            environment.spillDisk(), environment.reservedDiskBytes(), metrics.spilledBytes);
     admission =
         new AdmissionController(
             config.getAdmissionLimits(),

@@ -24,24 +24,29 @@ import java.util.stream.Stream;
  */
 public final class RowChunk {
   /** A read of one row loads whole chunks, so they are smaller than those of other results. */
-  private static final int MAX_TARGET_BYTES = 512 << 10;
+  static final int MAX_TARGET_BYTES = 512 << 10;
 
   /** A slot has an index plus 1 in these bits, and bits of the hash of that key in the others. */
   private static final int INDEX_MASK = (1 << 20) - 1;
+
+  /** A change without a row has only its length, an offset and an empty string. */
+  private static final int MAX_DELETION_BYTES = 32;
 
   private final byte[] bytes;
 
   /** The start of each key, and then the end of the last one. */
   private final int[] keyOffsets;
 
-  /** The start of each change: a tuple of an offset and a row. */
+  /**
+   * The start of each change, which is a length and a tuple of an offset and a row. Then their end.
+   */
   private final int[] changeOffsets;
 
   /** A hash table of the keys. Most searched keys are absent, which then costs one cache miss. */
   private final int[] slots;
 
   /** A key in the form in which chunks compare it. */
-  public static final class Key {
+  public static final class Key implements Comparable<Key> {
     private final byte[] encoded;
     private final long hash;
 
@@ -77,8 +82,45 @@ public final class RowChunk {
     }
 
     public boolean isBefore(Key other) {
-      return Arrays.compareUnsigned(encoded, 0, getLength(), other.encoded, 0, other.getLength())
-          < 0;
+      return compareTo(other) < 0;
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      return Arrays.compareUnsigned(encoded, 0, getLength(), other.encoded, 0, other.getLength());
+    }
+  }
+
+  /** Copies changes of other chunks, whose keys must ascend, into the content of a new one. */
+  static final class Builder {
+    private final WireWriter keyLengths = new WireWriter();
+    private final WireWriter keys = new WireWriter();
+    private final WireWriter changes = new WireWriter();
+    private int changeCount;
+
+    int getChangeCount() {
+      return changeCount;
+    }
+
+    int getByteCount() {
+      return keyLengths.size() + keys.size() + changes.size();
+    }
+
+    void addChange(RowChunk source, int index) {
+      int keyLength = source.keyOffsets[index + 1] - source.keyOffsets[index];
+      keyLengths.writeVarInt(keyLength);
+      keys.writeRaw(source.bytes, source.keyOffsets[index], keyLength);
+      changes.writeRaw(source.bytes, source.changeOffsets[index], source.getRowBytes(index));
+      changeCount++;
+    }
+
+    ByteBuffer encode(int tableId) {
+      WireWriter groups = new WireWriter(getByteCount() + 2 * Long.BYTES).writeVarInt(changeCount);
+      groups
+          .writeRaw(keyLengths.toBuffer())
+          .writeBytes(keys.toBuffer())
+          .writeRaw(changes.toBuffer());
+      return new EncodedState(tableId, 0, 0, 0, 0, groups.toBuffer()).encode();
     }
   }
 
@@ -89,22 +131,22 @@ public final class RowChunk {
     bytes = new byte[length + ByteArena.PADDING];
     groups.get(groups.position(), bytes, 0, length);
     WireReader reader = new WireReader(ByteBuffer.wrap(bytes, 0, length));
-    changeOffsets = new int[reader.readCount()];
-    keyOffsets = new int[changeOffsets.length + 1];
-    for (int index = 0; index < changeOffsets.length; index++) {
+    int changeCount = reader.readCount();
+    changeOffsets = new int[changeCount + 1];
+    keyOffsets = new int[changeCount + 1];
+    for (int index = 0; index < changeCount; index++) {
       keyOffsets[index + 1] = keyOffsets[index] + reader.readVarInt();
     }
     int keyBytes = reader.readBuffer().remaining();
     int keyStart = length - reader.remaining() - keyBytes;
     Arrays.setAll(keyOffsets, index -> keyStart + keyOffsets[index]);
-    for (int index = 0; index < changeOffsets.length; index++) {
-      int changeBytes = reader.readBuffer().remaining();
-      changeOffsets[index] = length - reader.remaining() - changeBytes;
+    changeOffsets[0] = length - reader.remaining();
+    for (int index = 0; index < changeCount; index++) {
+      reader.readBuffer();
+      changeOffsets[index + 1] = length - reader.remaining();
     }
-    slots =
-        new int
-            [Integer.highestOneBit(3 * Objects.checkIndex(changeOffsets.length, INDEX_MASK) + 1)];
-    for (int index = 0; index < changeOffsets.length; index++) {
+    slots = new int[Integer.highestOneBit(3 * Objects.checkIndex(changeCount, INDEX_MASK) + 1)];
+    for (int index = 0; index < changeCount; index++) {
       int hash =
           (int)
               Bytes.computeHash(
@@ -152,13 +194,13 @@ public final class RowChunk {
   }
 
   int getChangeCount() {
-    return changeOffsets.length;
+    return changeOffsets.length - 1;
   }
 
   /** Sets the first two rows of {@code texts} to a key and its row, which is empty if deleted. */
   void decodeChange(int index, ValueVector texts) {
     KeyEncoding.decode(bytes, keyOffsets[index], texts, 0);
-    KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), texts, 1);
+    KeyEncoding.decode(bytes, getRowOffset(index), texts, 1);
   }
 
   public Key getFirstKey() {
@@ -166,10 +208,10 @@ public final class RowChunk {
   }
 
   public Key getLastKey() {
-    return getKey(changeOffsets.length - 1);
+    return getKey(getChangeCount() - 1);
   }
 
-  private Key getKey(int index) {
+  Key getKey(int index) {
     return new Key(
         Arrays.copyOfRange(bytes, keyOffsets[index], keyOffsets[index + 1] + Long.BYTES));
   }
@@ -183,14 +225,23 @@ public final class RowChunk {
   /** Returns the row of a change, or no text if that is a deletion. */
   public String decodeRow(int index) {
     ValueVector row = new ValueVector(DataType.STRING, new ByteArena(0), 1);
-    KeyEncoding.decode(bytes, KeyEncoding.skip(bytes, changeOffsets[index]), row, 0);
+    KeyEncoding.decode(bytes, getRowOffset(index), row, 0);
     return row.getString(0);
   }
 
   /** Returns an upper bound of the UTF-8 length of {@link #decodeRow}. */
   public int getRowBytes(int index) {
-    return (index + 1 < changeOffsets.length ? changeOffsets[index + 1] : bytes.length)
-        - changeOffsets[index];
+    return changeOffsets[index + 1] - changeOffsets[index];
+  }
+
+  boolean isDeletion(int index) {
+    return getRowBytes(index) <= MAX_DELETION_BYTES && decodeRow(index).isEmpty();
+  }
+
+  private int getRowOffset(int index) {
+    WireReader change =
+        new WireReader(ByteBuffer.wrap(bytes, changeOffsets[index], getRowBytes(index)));
+    return KeyEncoding.skip(bytes, changeOffsets[index + 1] - change.readVarInt());
   }
 
   /** Returns the index of the key's change, or -1 if it has none here. */

@@ -17,6 +17,14 @@ public record ResultSpace(long reservedBytes, long freeBytes, int copyCount) {
     return reservedBytes + reservedBytes / 2;
   }
 
+  /**
+   * Returns the free space that the temporary files of a sliding window leave. Its steps need them
+   * to expire its state.
+   */
+  public static long getMinFreeBytesForExpiry(long reservedBytes) {
+    return reservedBytes + reservedBytes / 8;
+  }
+
   /** Returns the size of the further results of one node that the disks have space for. */
   public long getQuotaBytes() {
     return Math.max(getGuaranteedBytes(), getUnreservedBytes());

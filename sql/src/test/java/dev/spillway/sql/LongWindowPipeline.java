@@ -132,6 +132,18 @@ final class LongWindowPipeline {
     return windows;
   }
 
+  /**
+   * Returns a state that has loaded all records as one old segment, and has spilled half of them.
+   */
+  RunningState loadAndSpillSegment() {
+    RunningState state = new RunningState(view, KeyGroups.SINGLE, 0, viewStart);
+    states = List.of(state);
+    state.skipWindowsBefore(panes.getLast().startMillis + 2 * PANE_MILLIS);
+    panes.forEach(this::addPane);
+    state.spillState(store, state.getMemoryBytes() / 2);
+    return state;
+  }
+
   /** Returns the rows of {@code window} from one aggregation of its records, without any state. */
   List<String> aggregateDirectly(WindowRows window) {
     List<Pane> input = listPanes(window.startMillis, window.endMillis);
@@ -161,6 +173,7 @@ final class LongWindowPipeline {
         IntStream.range(0, keyGroups.count())
             .mapToObj(keyGroup -> new RunningState(view, keyGroups, keyGroup, viewStart))
             .toList();
+    states.forEach(state -> state.skipWindowsBefore(view.window().getStepEnd(endMillis)));
     for (Pane pane : listPanes(viewStart, endMillis)) {
       states.forEach(state -> state.replayTo(pane.startMillis));
       addPane(pane);

@@ -3,6 +3,7 @@ package dev.spillway.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.plan.KeyGroups;
+import dev.spillway.engine.running.RunningState;
 import dev.spillway.engine.vector.Bytes;
 import dev.spillway.sql.LongWindowPipeline.WindowRows;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +34,18 @@ class LongWindowTest {
 
   static LongStream listSeeds() {
     return DuckDbComparisonTest.listSeeds();
+  }
+
+  @Test
+  void updatingViewLoadsItsPastAsColdGroups() {
+    List<String> records =
+        IntStream.range(0, 20_000).mapToObj(key -> "{\"k\":" + key + "}").toList();
+
+    RunningState state =
+        new LongWindowPipeline("SELECT DISTINCT k FROM events", records, 0).loadAndSpillSegment();
+
+    assertThat(state.getGroupCount()).isEqualTo(records.size());
+    assertThat(state.isSpilled()).as("whether a step must merge whole shards").isFalse();
   }
 
   @ParameterizedTest(name = "seed {0}")

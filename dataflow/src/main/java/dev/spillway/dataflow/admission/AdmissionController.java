@@ -9,6 +9,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.Admission;
 import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
+import dev.spillway.log.ResultSpace;
 import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.WaitingInput;
@@ -147,7 +148,9 @@ public final class AdmissionController implements Admission {
     recentRefusals
         .values()
         .removeIf(recent -> nowMillis - recent.monotonicMillis > REFUSAL_REPORT_MILLIS);
-    long diskQuotaBytes = log.computeResultSpace().getQuotaBytes();
+    ResultSpace space = log.computeResultSpace();
+    long diskQuotaBytes = space.getQuotaBytes();
+    StateDiskLimits stateLimits = new StateDiskLimits(log.getState(), space);
     List<Refusal> refusals = new ArrayList<>();
     for (TableDefinition table : log.getState().getCatalog().tables()) {
       TableLoad load = getLoad(table);
@@ -156,6 +159,7 @@ public final class AdmissionController implements Admission {
           new LostInput(log.getState())
               .findRefusal(table)
               .or(() -> limits.findOverload(load, diskQuotaBytes))
+              .or(() -> stateLimits.findRefusal(table))
               .or(() -> stepLimits.findRefusal(table))
               .or(() -> findLatenessRefusal(table, delayMillis))
               .or(() -> waitingInput.findRefusal(table, diskQuotaBytes));

@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.state.ReaderBackpressure;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.command.Refusal;
+import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.window.EventSteps;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,9 @@ import java.util.Set;
 /**
  * Bounds the unpublished steps of views by event time. A load of history brings days of steps in a
  * second, so the delay limit would react only after hours of work had been accepted.
+ *
+ * <p>Steps are counted when their input is collected, which can take seconds. While the watermark
+ * shows that the input is history, each record that is not collected counts as a step.
  */
 final class StepLimits {
   /** A view publishes this many steps well within the default delay limit. */
@@ -32,6 +36,7 @@ final class StepLimits {
   private final Set<Integer> lateTableIds = new HashSet<>();
   private Map<OutputId, ReaderBackpressure.Cause> pausedViews = Map.of();
   private long totalStepCount;
+  private Refusal.Cause heapCause = Refusal.Cause.MEMORY;
 
   StepLimits(long heapBytes) {
     maxStepCount = heapBytes / HEAP_DIVISOR / STEP_HEAP_BYTES;
@@ -42,16 +47,36 @@ final class StepLimits {
     stepCountsByTableId.clear();
     lateTableIds.clear();
     totalStepCount = 0;
+    heapCause =
+        state.getFeatureLevels().getCommittedLevel() > 1
+            ? Refusal.Cause.OPEN_STEPS
+            : Refusal.Cause.MEMORY;
+    Map<Integer, Long> uncollectedCountsByTableId = new HashMap<>();
     for (EventSteps steps : state.getWindows().getEventSteps()) {
       OutputId outputId = new OutputId.Rows(steps.getViewId());
       totalStepCount += steps.getStepCount();
       stepCountsByTableId.merge(steps.getTableId(), (long) steps.getStepCount(), Long::sum);
-      if (steps.countClosedSteps(MAX_CLOSED_STEP_COUNT) == MAX_CLOSED_STEP_COUNT
+      long watermarkMillis =
+          state.getWindows().findWatermark(steps.getTableId()).map(Watermark::getMillis).orElse(0L);
+      long uncollectedCount =
+          steps.estimateUncollectedSteps(watermarkMillis, MAX_CLOSED_STEP_COUNT);
+      uncollectedCountsByTableId.merge(steps.getTableId(), uncollectedCount, Long::sum);
+      // Until the first window is collected, a burst of live input looks like history too.
+      long closedCount =
+          steps.countClosedSteps(MAX_CLOSED_STEP_COUNT)
+              + (steps.getSealedMillis() == 0 ? 0 : uncollectedCount);
+      if (closedCount >= MAX_CLOSED_STEP_COUNT
           && !isWaitingForJoinedView(outputId)
           && !state.getWaitingViews().contains(outputId)) {
         lateTableIds.add(steps.getTableId());
       }
     }
+    uncollectedCountsByTableId.forEach(
+        (tableId, count) -> {
+          if (count > 0 && totalStepCount + count > maxStepCount) {
+            lateTableIds.add(tableId);
+          }
+        });
   }
 
   /** The delay of such a view is no overload of its table. */
@@ -72,7 +97,7 @@ final class StepLimits {
             && MemoryUsage.isAboveShare(stepCount, maxStepCount, stepCountsByTableId.size())
         ? refuse(
             table,
-            Refusal.Cause.MEMORY,
+            heapCause,
             "its views have %d unpublished steps of event time, and the heap holds %d for all tables; let the watermark and the joined tables advance, or add memory"
                 .formatted(stepCount, maxStepCount))
         : Optional.empty();

@@ -10,7 +10,7 @@ import dev.spillway.transport.Scheduler;
  *     does not move that state to the disk, and large state does not move the windows there
  * @param readBudget limits the blocks and panes that are requested and have not arrived
  * @param endBudget limits the merges that encode spilled groups or large rows at once
- * @param packBudget limits the compactions that hold their whole input, to pack it
+ * @param packBudget limits the chunks that compactions hold outside a table
  * @param lookupBudget limits the keys that merges are looking up in keyed tables
  */
 public record NodeMemory(

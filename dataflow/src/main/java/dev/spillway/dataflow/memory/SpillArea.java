@@ -1,5 +1,6 @@
 package dev.spillway.dataflow.memory;
 
+import dev.spillway.log.ResultSpace;
 import dev.spillway.transport.Disk;
 import dev.spillway.transport.Scheduler;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -18,17 +19,20 @@ public final class SpillArea {
   private static final Logger LOG = LoggerFactory.getLogger(SpillArea.class);
 
   private final Disk disk;
-  private final long minFreeBytes;
+  private final long reservedBytes;
   private final CounterDataPoint spilledBytes;
   private final Map<Integer, Entry> entriesByFileId = new LinkedHashMap<>();
   private int lastFileId;
 
   private record Entry(int tableId, SpillFile file, BooleanSupplier isNeeded) {}
 
-  /** The files leave {@code minFreeBytes} free, and count their writes in {@code spilledBytes}. */
-  public SpillArea(Disk disk, long minFreeBytes, CounterDataPoint spilledBytes) {
+  /**
+   * The files leave more than {@code reservedBytes} free, and count their writes in {@code
+   * spilledBytes}.
+   */
+  public SpillArea(Disk disk, long reservedBytes, CounterDataPoint spilledBytes) {
     this.disk = disk;
-    this.minFreeBytes = minFreeBytes;
+    this.reservedBytes = reservedBytes;
     this.spilledBytes = spilledBytes;
   }
 
@@ -49,8 +53,18 @@ public final class SpillArea {
    *
    * @param thread runs all reads of the file, and after them its deletion
    */
-  public synchronized SpillFile createFile(
-      int tableId, Scheduler thread, BooleanSupplier isNeeded) {
+  public SpillFile createFile(int tableId, Scheduler thread, BooleanSupplier isNeeded) {
+    return createFile(tableId, thread, isNeeded, ResultSpace.getMinFreeBytes(reservedBytes));
+  }
+
+  /** As {@link #createFile}, for state that expires only if it can be written. */
+  public SpillFile createExpiringFile(int tableId, Scheduler thread, BooleanSupplier isNeeded) {
+    return createFile(
+        tableId, thread, isNeeded, ResultSpace.getMinFreeBytesForExpiry(reservedBytes));
+  }
+
+  private synchronized SpillFile createFile(
+      int tableId, Scheduler thread, BooleanSupplier isNeeded, long minFreeBytes) {
     SpillFile file = new SpillFile(++lastFileId, disk, minFreeBytes, thread, spilledBytes);
     entriesByFileId.put(file.getId(), new Entry(tableId, file, isNeeded));
     return file;

@@ -12,6 +12,7 @@ import dev.spillway.log.state.window.Compaction;
 import dev.spillway.log.state.window.PendingStage;
 import dev.spillway.log.state.window.StateSegment;
 import dev.spillway.transport.Scheduler;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** One node's work on one key group of a {@link Compaction}. Main loop only. */
-final class CompactionTask implements SegmentReader.Listener {
+final class CompactionTask implements Compactor.Task, SegmentReader.Listener {
   /** The table is spilled above this share of the pool, so that it does not displace a state. */
   private static final int POOL_DIVISOR = 8;
 
@@ -80,18 +81,20 @@ final class CompactionTask implements SegmentReader.Listener {
     resume();
   }
 
-  /** Returns whether it may have staged a chunk, so that this node could not start again. */
-  boolean isRead() {
+  @Override
+  public boolean isRead() {
     return isRead;
   }
 
-  void resume() {
+  @Override
+  public void resume() {
     if (isStarted) {
       reader.resume();
     }
   }
 
-  void close() {
+  @Override
+  public void close() {
     reader.cancel();
     table.close();
     packMemory.release();
@@ -134,11 +137,18 @@ final class CompactionTask implements SegmentReader.Listener {
       taken.add(blocks.removeFirst());
       byteCount += taken.getLast().getMaxEncodedBytes();
     }
+    return createChunk(
+        compaction, chunkCount++, blocks.isEmpty(), PaneBlock.encodeAll(taken), taken.size());
+  }
+
+  /** Returns a chunk of the result of {@code compaction}, with the counts of all its inputs. */
+  static ResultChunk createChunk(
+      Compaction compaction, int index, boolean isLast, ByteBuffer content, int rowCount) {
     return new ResultChunk(
-        chunkCount++,
-        blocks.isEmpty(),
-        PaneBlock.encodeAll(taken),
-        taken.size(),
+        index,
+        isLast,
+        content,
+        rowCount,
         compaction.getRecordCount(),
         compaction.getInputs().stream().mapToLong(StateSegment::deadLetterCount).sum(),
         0,

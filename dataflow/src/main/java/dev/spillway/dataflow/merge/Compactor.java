@@ -22,8 +22,19 @@ public final class Compactor {
   /** It is not that of the merges, so that its chunks never hold back a window's. */
   private final ResultSender sender;
 
-  private final Map<MergeTarget, CompactionTask> tasks = new LinkedHashMap<>();
+  private final Map<MergeTarget, Task> tasks = new LinkedHashMap<>();
   private int taskCount;
+
+  /** One node's work on one key group. */
+  interface Task {
+    /** Returns whether it may have staged a chunk, so that this node could not start again. */
+    boolean isRead();
+
+    /** Continues what has waited for memory or disk space. */
+    void resume();
+
+    void close();
+  }
 
   public Compactor(NodeContext context, int resultChunkBytes) {
     this.context = context;
@@ -42,7 +53,7 @@ public final class Compactor {
       }
     }
     context.getState().getWindows().listCompactions().forEach(this::openOwnTasks);
-    tasks.values().forEach(CompactionTask::resume);
+    tasks.values().forEach(Task::resume);
     sender.updateQuota(
         outputId -> context.getState().getWindows().findNextWindowStart(outputId).isEmpty());
   }
@@ -64,7 +75,11 @@ public final class Compactor {
       if (!tasks.containsKey(target) && stage.isPending(target.group()) && isOwner(stage, target)) {
         List<Scheduler> threads = context.threads().background();
         Scheduler thread = threads.get(Math.floorMod(taskCount++, threads.size()));
-        tasks.put(target, new CompactionTask(context, compaction, target, thread, sender));
+        tasks.put(
+            target,
+            RowCompactionTask.canRun(context, compaction, target)
+                ? new RowCompactionTask(context, compaction, target, thread, sender)
+                : new CompactionTask(context, compaction, target, thread, sender));
       }
     }
   }

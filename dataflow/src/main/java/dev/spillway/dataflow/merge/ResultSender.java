@@ -21,6 +21,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,8 @@ final class ResultSender {
    * @param isExpensive whether it is encoded on its view's own thread, which can take long
    * @param encoder returns the next chunk for a size in bytes. It runs in {@code tableWork}
    * @param onEncoded runs on the main loop before the last chunk is replicated
+   * @param nextChunkWait runs its argument on the main loop once {@code encoder} has a further
+   *     chunk
    */
   record Result(
       MergeTarget target,
@@ -71,7 +74,21 @@ final class ResultSender {
       boolean isExpensive,
       int maxInlineBytes,
       IntFunction<ResultChunk> encoder,
-      Runnable onEncoded) {
+      Runnable onEncoded,
+      Consumer<Runnable> nextChunkWait) {
+    /** Creates a result whose chunks can all be encoded at once. */
+    Result(
+        MergeTarget target,
+        PendingStage stage,
+        ComputeQueue.Sequence tableWork,
+        boolean isExpensive,
+        int maxInlineBytes,
+        IntFunction<ResultChunk> encoder,
+        Runnable onEncoded) {
+      this(
+          target, stage, tableWork, isExpensive, maxInlineBytes, encoder, onEncoded, Runnable::run);
+    }
+
     private PendingWindow getWindow() {
       return stage.getInterval().getWindow();
     }
@@ -96,7 +113,14 @@ final class ResultSender {
   ResultSender(NodeContext context, int chunkBytes) {
     this.context = context;
     this.chunkBytes = chunkBytes;
-    quota = new ResultQuota(context.log()::computeResultSpace);
+    quota =
+        new ResultQuota(
+            context.log()::computeResultSpace,
+            outputId -> StoredSizes.computeBytes(context.getState(), outputId));
+  }
+
+  int getChunkBytes() {
+    return chunkBytes;
   }
 
   /** Adds the chunks that are reserved or encoded and not committed, and the paused tables. */
@@ -166,7 +190,8 @@ final class ResultSender {
                   pendingBytes.addAndGet(-byteCount);
                   pendingChunkCount.decrementAndGet();
                   if (isAccepted && !header.isLastChunk()) {
-                    sendUnlessBehind(transfer, chunk.index() + 1);
+                    result.nextChunkWait.accept(
+                        () -> sendUnlessBehind(transfer, chunk.index() + 1));
                   }
                   sendQueuedChunks();
                 });

@@ -1,10 +1,12 @@
 package dev.spillway.dataflow.running;
 
 import dev.spillway.dataflow.memory.MemoryPool;
+import dev.spillway.dataflow.memory.SpillArea;
 import dev.spillway.dataflow.runtime.NodeContext;
 import dev.spillway.engine.WindowMerger;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.ViewDefinition;
+import dev.spillway.engine.plan.Window;
 import dev.spillway.engine.running.RunningState;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.log.state.window.Step;
@@ -12,6 +14,7 @@ import dev.spillway.transport.Scheduler;
 import java.io.UncheckedIOException;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,14 +71,15 @@ final class StateTable {
     pool = context.memory().statePool();
     account = pool.openUnboundedAccount(viewId, executor, this::trySpill);
     int blockBytes = Math.clamp(pool.getLimitBytes() / BLOCK_DIVISOR, 1, MAX_BLOCK_BYTES);
+    SpillArea area = context.memory().spillArea();
+    BooleanSupplier isNeeded = () -> !isClosed && !context.computeQueue().isClosed();
+    boolean isSliding = view.window().kind() == Window.Kind.HOP;
     StateFiles files =
         new StateFiles(
             () ->
-                context
-                    .memory()
-                    .spillArea()
-                    .createFile(
-                        viewId, fileThread, () -> !isClosed && !context.computeQueue().isClosed()),
+                isSliding
+                    ? area.createExpiringFile(viewId, fileThread, isNeeded)
+                    : area.createFile(viewId, fileThread, isNeeded),
             blockBytes,
             (long) BLOCKS_PER_FILE * blockBytes);
     state =

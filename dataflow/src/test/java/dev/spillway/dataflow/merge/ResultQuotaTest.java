@@ -15,9 +15,10 @@ class ResultQuotaTest {
 
   private boolean isViewDropped;
   private long freeBytes;
+  private long storedBytes;
   private long nowMillis;
   private final ResultQuota quota =
-      new ResultQuota(() -> new ResultSpace(RESERVED_BYTES, freeBytes, 1));
+      new ResultQuota(() -> new ResultSpace(RESERVED_BYTES, freeBytes, 1), _ -> storedBytes);
 
   @Test
   void aResultAboveTheFreeSpaceStopsBeforeTheReserveAndResumesWithMoreSpace() {
@@ -53,6 +54,22 @@ class ResultQuotaTest {
   }
 
   @Test
+  void tableWithASteadySizeContinuesWhileAnotherHoldsTheFreeSpace() {
+    freeBytes = ResultSpace.getMinFreeBytes(RESERVED_BYTES);
+    storedBytes = 100 * MEBIBYTE;
+
+    for (int index = 0; index < 1000; index++) {
+      startInterval();
+      quota.recordChunk(TABLE_ID, VIEW_ID, "page_counts", 8 * MEBIBYTE);
+      storedBytes = Math.max(60 * MEBIBYTE, (storedBytes + 8 * MEBIBYTE) % (120 * MEBIBYTE));
+      assertThat(quota.isPaused(TABLE_ID)).isFalse();
+    }
+
+    writeUntilPaused();
+    assertThat(quota.isPaused(TABLE_ID)).isTrue();
+  }
+
+  @Test
   void smallResultsNeverPause() {
     startInterval();
 
@@ -69,6 +86,7 @@ class ResultQuotaTest {
       for (int index = 0; index < 300 && !quota.isPaused(TABLE_ID); index++) {
         quota.recordChunk(TABLE_ID, VIEW_ID, "wide_rows", MEBIBYTE);
         freeBytes -= MEBIBYTE;
+        storedBytes += MEBIBYTE;
       }
     }
   }

@@ -103,6 +103,21 @@ public final class EventSteps {
     return countsByStart.size() + provisionalCounts.size();
   }
 
+  /**
+   * Returns an upper bound of the steps in the input that is not collected yet, if {@code
+   * watermarkMillis} is at least {@code minCount} steps ahead of the collected input. Otherwise 0.
+   */
+  public long estimateUncollectedSteps(long watermarkMillis, int minCount) {
+    if (logs.isEmpty()
+        || (watermarkMillis - sealedMillis) / output.getVersion(sealedMillis).windowMillis()
+            < minCount) {
+      return 0;
+    }
+    return logs.getLast().getOutput().getPendingWindows().values().stream()
+        .mapToLong(PendingWindow::getRecordCount)
+        .sum();
+  }
+
   /** Returns how many of those steps have closed, but at most {@code maxCount}. */
   public int countClosedSteps(int maxCount) {
     return countsByStart.countBefore(output.getWindowStart(sealedMillis), maxCount);

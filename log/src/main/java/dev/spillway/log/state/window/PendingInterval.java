@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.stage.StageGraph;
 import dev.spillway.engine.stage.StageInput;
+import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.CommandCodec;
 import dev.spillway.log.state.command.IntervalId;
@@ -249,6 +250,14 @@ public abstract sealed class PendingInterval permits PendingWindow, Pane {
   /** Returns the chunks of results that it retains. */
   public List<Command.CommitResult> listResultChunks() {
     return results.listChunks();
+  }
+
+  /** Returns the size of those chunks. */
+  public long computeResultBytes() {
+    return listResultChunks().stream()
+        .flatMap(result -> result.chunk().stream())
+        .mapToLong(ChunkDescriptor::length)
+        .sum();
   }
 
   public void addSlice(Slice slice) {

@@ -136,7 +136,8 @@ public final class TableLog {
         StageGraph.forTableCompaction(view, hasEarlierChanges(inputs)));
   }
 
-  private boolean hasEarlierChanges(List<StateSegment> inputs) {
+  /** Returns whether a compaction of {@code inputs} must keep their deletions. */
+  public boolean hasEarlierChanges(List<StateSegment> inputs) {
     return segments.firstKey() < inputs.getFirst().startMillis();
   }
 

@@ -14,7 +14,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,21 +30,38 @@ final class MinimumHeapNode implements AutoCloseable {
 
   private final ManualCluster cluster;
 
-  MinimumHeapNode(Path directory) throws IOException {
-    this(directory, "-Xmx768m");
+  /** Runs before the node's first start. */
+  interface Setup {
+    void prepareCluster(ManualCluster cluster) throws IOException;
   }
 
-  private MinimumHeapNode(Path directory, String heapOptions) throws IOException {
+  MinimumHeapNode(Path directory) throws IOException {
+    this(directory, "-Xmx768m", _ -> {});
+  }
+
+  private MinimumHeapNode(Path directory, String heapOptions, Setup setup) throws IOException {
     cluster = new ManualCluster(directory, 1);
     cluster.setVariable("SPILLWAY_JAVA_OPTS", heapOptions + " -XX:ActiveProcessorCount=2");
     cluster.setSetting("router.max-workers", 0);
     cluster.setSetting("http.max-connections", MAX_CONNECTION_COUNT);
+    setup.prepareCluster(cluster);
     cluster.startNode(0);
   }
 
   /** The limits follow the heap, so a test passes them with a third of the input. */
   static MinimumHeapNode startWithThirdOfHeap(Path directory) throws IOException {
-    return new MinimumHeapNode(directory, "-Xmx256m -Xmn64m");
+    return startWithThirdOfHeap(directory, _ -> {});
+  }
+
+  static MinimumHeapNode startWithThirdOfHeap(Path directory, Setup setup) throws IOException {
+    return new MinimumHeapNode(directory, "-Xmx256m -Xmn64m", setup);
+  }
+
+  /** Returns text that does not compress. {@code length} is a multiple of 4. */
+  static String createRandomText(int seed, int length) {
+    byte[] bytes = new byte[length / 4 * 3];
+    new SplittableRandom(seed).nextBytes(bytes);
+    return Base64.getEncoder().encodeToString(bytes);
   }
 
   static void awaitTime(Instant time) {

@@ -1,6 +1,7 @@
 package dev.spillway.systemtest.limits;
 
 import static dev.spillway.systemtest.limits.MinimumHeapNode.JSON;
+import static dev.spillway.systemtest.limits.MinimumHeapNode.createRandomText;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.defineTable;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.getArrivalTime;
 import static dev.spillway.systemtest.limits.MinimumHeapNode.joinTexts;
@@ -13,9 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -59,7 +58,7 @@ class StoredDataMemoryIT {
         joinTexts(
             keyCount,
             "\n",
-            index -> "{\"shop_id\":0,\"url\":\"" + createText(index, 2_400) + "\"}");
+            index -> "{\"shop_id\":0,\"url\":\"" + createRandomText(index, 2_400) + "\"}");
     for (int pane = 0; pane < paneCount; pane++) {
       node.awaitRows("pages_0", node.sendEvents("visits", events));
     }
@@ -146,7 +145,7 @@ class StoredDataMemoryIT {
     for (int index = 0; index < tableCount; index++) {
       assertThat(node.awaitRows("descriptions_" + index, order))
           .map(row -> row.path("description").asText())
-          .containsExactly(createText(999, descriptionLength));
+          .containsExactly(createRandomText(999, descriptionLength));
     }
   }
 
@@ -185,7 +184,8 @@ class StoredDataMemoryIT {
                 .timeout(TestCluster.TIMEOUT));
     if (response.statusCode() == 200) {
       JsonNode row = JSON.readTree(response.body());
-      assertThat(row.required("description").asText().equals(createText(id, descriptionLength)))
+      assertThat(
+              row.required("description").asText().equals(createRandomText(id, descriptionLength)))
           .as("description of row %d", id)
           .isTrue();
     }
@@ -216,17 +216,10 @@ class StoredDataMemoryIT {
                       .formatted(
                           firstId + index,
                           firstId + index,
-                          createText(firstId + index, descriptionLength)));
+                          createRandomText(firstId + index, descriptionLength)));
       assertThat(node.sendEvents(table, rows).statusCode()).isEqualTo(200);
       TestCluster cluster = node.getCluster();
       cluster.sendWithRetries(cluster.createRequest(0, "/v1/tables/" + table + "/rows?key.id=-1"));
     }
-  }
-
-  /** Returns text that does not compress. {@code length} is a multiple of 4. */
-  private static String createText(int seed, int length) {
-    byte[] bytes = new byte[length / 4 * 3];
-    new SplittableRandom(seed).nextBytes(bytes);
-    return Base64.getEncoder().encodeToString(bytes);
   }
 }
