@@ -12,10 +12,12 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.sql.catalog.LongWindowReaders;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a script does to the views that it does not name, and which changes keep running state. */
 class DependentViewTest {
@@ -126,6 +128,44 @@ class DependentViewTest {
     assertThat(getView(altered, "early")).isEqualTo(getView(catalog, "early"));
     assertThat(altered.listUpstreamScans(getView(altered, "late")))
         .containsExactly(getView(altered, "v"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a deduplication with running state cannot get another column",
+      withExceptions = AssertionError.class)
+  void starOfADeduplicationWithRunningStateIncludesAnAddedColumn() {
+    Catalog catalog = PLANNER.apply(Catalog.EMPTY, REFUNDS + DEDUPLICATION);
+
+    assertThat(
+            listColumnNames(PLANNER.apply(catalog, "ALTER TABLE refunds ADD coupon STRING"), "v"))
+        .contains("coupon");
+  }
+
+  @Test
+  void reorderedColumnsOfAnInnerAggregationKeepTheState() {
+    String view =
+        """
+        CREATE OR REPLACE VIEW v AS WITH seconds AS (
+          SELECT window_time, $columns FROM TABLE(TUMBLE(TABLE orders, DESCRIPTOR(t), INTERVAL '1' SECOND))
+          GROUP BY window_start, window_end, window_time, id)
+        SELECT id, MAX(c) AS most, SUM(q) AS total
+        FROM TABLE(HOP(TABLE seconds, DESCRIPTOR(window_time), INTERVAL '1' SECOND, INTERVAL '1' DAY))
+        GROUP BY window_start, window_end, id""";
+    List<ViewDefinition> views =
+        Stream.of(
+                "id, COUNT(*) AS c, SUM(quantity) AS q",
+                "SUM(quantity) AS q, COUNT(*) AS c, id",
+                "id, COUNT(*) AS q, SUM(quantity) AS c")
+            .map(
+                columns ->
+                    getView(
+                        PLANNER.apply(Catalog.EMPTY, ORDERS + view.replace("$columns", columns)),
+                        "v"))
+            .toList();
+
+    assertThat(PlanComparison.canContinueState(views.get(0), views.get(1))).isTrue();
+    assertThat(PlanComparison.canContinueState(views.get(0), views.get(2))).isFalse();
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -43,13 +44,21 @@ public final class CatalogSwitch {
   /** Up to version 4, a change cancelled every scheduled version and ignored dropped tables. */
   private final int entryVersion;
 
-  /** The current definitions of the tables whose columns change. */
-  private final List<TableDefinition> redefinedTables = new ArrayList<>();
-
-  /** The changes of the views that read one of {@link #redefinedTables}. */
-  private final List<ViewChange> jointChanges = new ArrayList<>();
+  private final List<JointSwitch> jointSwitches = new ArrayList<>();
 
   private final List<ViewChange> separateChanges = new ArrayList<>();
+
+  /**
+   * Tables whose columns change at one time, because a view reads several of them.
+   *
+   * @param tables their current definitions
+   * @param changes those of all their views
+   */
+  private record JointSwitch(List<TableDefinition> tables, List<ViewChange> changes) {
+    boolean containsAny(IntStream tableIds) {
+      return tableIds.anyMatch(id -> tables.stream().anyMatch(table -> table.id() == id));
+    }
+  }
 
   private record ViewChange(
       OutputProgress output, ViewDefinition view, long earliestMillis, boolean isEarly) {
@@ -85,7 +94,16 @@ public final class CatalogSwitch {
     this.nowMillis = nowMillis;
     for (TableDefinition table : current.tables()) {
       if (next.findTable(table.id()).filter(other -> !other.extendsColumnsOf(table)).isPresent()) {
-        redefinedTables.add(table);
+        jointSwitches.add(new JointSwitch(List.of(table), new ArrayList<>()));
+      }
+    }
+    if (entryVersion < 10) {
+      mergeSwitches(_ -> true);
+    }
+    for (ViewDefinition view : next.views()) {
+      OutputProgress output = views.get(view.id());
+      if (output != null) {
+        mergeSwitches(joint -> joint.containsAny(streamTableIds(output, view)));
       }
     }
     for (ViewDefinition view : next.views()) {
@@ -93,9 +111,13 @@ public final class CatalogSwitch {
       if (output == null) {
         continue;
       }
-      if (redefinedTables.stream()
-          .anyMatch(table -> streamTableIds(output, view).anyMatch(id -> id == table.id()))) {
-        jointChanges.add(createChange(output, view, getEarliestJointSwitch(), false));
+      JointSwitch joint =
+          jointSwitches.stream()
+              .filter(candidate -> candidate.containsAny(streamTableIds(output, view)))
+              .findFirst()
+              .orElse(null);
+      if (joint != null) {
+        joint.changes.add(createChange(output, view, getEarliestJointSwitch(joint), false));
       } else if (!output.getLatestVersion().getValue().view().equals(Optional.of(view))) {
         separateChanges.add(
             createChange(
@@ -104,6 +126,17 @@ public final class CatalogSwitch {
                 getStatementStart(output, view),
                 !hasInnerViews(output, view) && canStartEarly(view)));
       }
+    }
+  }
+
+  private void mergeSwitches(Predicate<JointSwitch> isSelected) {
+    List<JointSwitch> selected = jointSwitches.stream().filter(isSelected).toList();
+    if (selected.size() > 1) {
+      jointSwitches.removeIf(isSelected);
+      jointSwitches.add(
+          new JointSwitch(
+              selected.stream().flatMap(joint -> joint.tables.stream()).toList(),
+              new ArrayList<>()));
     }
   }
 
@@ -141,7 +174,9 @@ public final class CatalogSwitch {
   }
 
   private Optional<String> findMissingBoundary() {
-    return Stream.concat(Stream.of(jointChanges), separateChanges.stream().map(List::of))
+    return Stream.concat(
+            jointSwitches.stream().map(JointSwitch::changes).filter(changes -> !changes.isEmpty()),
+            separateChanges.stream().map(List::of))
         .filter(changes -> findSwitchMillis(changes).isEmpty())
         .findFirst()
         .map(
@@ -164,9 +199,12 @@ public final class CatalogSwitch {
     for (ViewChange change : separateChanges) {
       switchTogether(List.of(change));
     }
-    long switchMillis = switchTogether(jointChanges);
-    for (TableDefinition table : redefinedTables) {
-      Objects.requireNonNull(tables.get(table.id())).retainDefinition(table, switchMillis);
+    for (JointSwitch joint : jointSwitches) {
+      long switchMillis =
+          joint.changes.isEmpty() ? getEarliestJointSwitch(joint) : switchTogether(joint.changes);
+      for (TableDefinition table : joint.tables) {
+        Objects.requireNonNull(tables.get(table.id())).retainDefinition(table, switchMillis);
+      }
     }
   }
 
@@ -294,11 +332,7 @@ public final class CatalogSwitch {
 
   /** Searches the intervals between the starts of scheduled versions, in time order. */
   private OptionalLong findSwitchMillis(List<ViewChange> changes) {
-    long startMillis =
-        changes.stream()
-            .mapToLong(ViewChange::earliestMillis)
-            .max()
-            .orElseGet(this::getEarliestJointSwitch);
+    long startMillis = changes.stream().mapToLong(ViewChange::earliestMillis).max().orElseThrow();
     while (startMillis != Long.MAX_VALUE) {
       long endMillis = Long.MAX_VALUE;
       if (entryVersion > 4) {
@@ -316,11 +350,8 @@ public final class CatalogSwitch {
     return OptionalLong.empty();
   }
 
-  private long getEarliestJointSwitch() {
-    return redefinedTables.stream()
-        .mapToLong(table -> getEarliestSwitch(table.id()))
-        .max()
-        .orElse(0);
+  private long getEarliestJointSwitch(JointSwitch joint) {
+    return joint.tables.stream().mapToLong(table -> getEarliestSwitch(table.id())).max().orElse(0);
   }
 
   private ViewChange createChange(

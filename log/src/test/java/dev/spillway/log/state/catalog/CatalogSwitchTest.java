@@ -82,6 +82,22 @@ class CatalogSwitchTest {
   }
 
   @Test
+  void columnsOfOneTableDoNotWaitForTheViewsOfAnother() {
+    List<ViewDefinition> views =
+        List.of(createView(VIEW_ID, 1_000), createView(VIEW_ID + 1, OTHER_TABLE_ID, 60_000));
+    for (String column : List.of("old", "new")) {
+      List<TableDefinition> tables =
+          List.of(defineTable(TABLE_ID, column), defineTable(OTHER_TABLE_ID, column));
+      sequencer.applyAsLeader(
+          new Command.UpdateCatalog(
+              sequencer.state.getCatalogVersion(), new Catalog(99, tables, views, List.of())));
+      sequencer.append(ANONYMOUS, 1, 0);
+    }
+
+    assertThat(windows.getColumnSwitchMillis(TABLE_ID)).isEqualTo(START + 1_000);
+  }
+
+  @Test
   void secondReplacementCancelsOneThatHasNotStarted() {
     sequencer.append(ANONYMOUS, 5, 0);
     sequencer.setViews(createView(VIEW_ID, 60_000));
