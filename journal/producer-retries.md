@@ -66,7 +66,20 @@ kafkajs partitions them in turn at each attempt, so a retry looks like a second 
 | Keep a digest of each request in the sequencer | Exact, but equal heartbeats take one retry per partition, which was measured at 5.4 s |
 | **Store such a request only when two attempts in a row have the same layout** | Chosen. A message that moves is never stored, and fails at its third attempt. It needs no barrier, clock or replicated state |
 
-The check applies to clients without a software name whose batches have leader epoch 0. If that takes another client for kafkajs, the client pays one retry.
+The check applied to clients without a software name whose batches have leader epoch 0. We wrote that another such client "pays one retry", without running one.
+kafka-python sends other partitions' batches between two attempts, so [half of its records got the final error](bugs/kafka-python-unkeyed-rejected.md).
+
+| Option | Outcome |
+|---|---|
+| Exempt Produce 8 | Right for kafka-python 2.3, but sarama 1.22 has the same fingerprint and Produce 3. Kept only to save the retry |
+| Accept a batch that returns with the same bytes | A kafkajs message with its own timestamp does so after a full rotation |
+| Fail after equal values in three partitions, or after some seconds | That also describes a producer of equal heartbeats, or one with a long backoff |
+| **Remember the refused attempts, and fail only records that left their partitions and came back** | Chosen. A fingerprint now selects only who is asked to retry |
+
+A request is accepted if it repeats the previous one, if all its batches return with the same bytes, or at its fifth attempt in the same partitions.
+It fails if it returns with other bytes after its values were in other partitions, or with the same bytes after its values were in every partition with the same create time.
+
+The final error now takes a full rotation instead of three attempts. One ambiguity is left: a client without Produce 8 that sends equal values with equal create times to every partition, in separate requests, is kafkajs in every byte.
 
 ## Create times
 

@@ -376,7 +376,7 @@ class ProduceTest {
       legacy.send(request, 7);
       assertThat(legacy.receiveProduce())
           .map(response -> Errors.forCode(response.errorCode()))
-          .containsExactly(Errors.INVALID_RECORD, Errors.INVALID_RECORD);
+          .containsExactly(Errors.INVALID_RECORD, Errors.NOT_ENOUGH_REPLICAS);
       modern.send(request, 7);
       assertThat(modern.receiveProduce())
           .map(response -> Errors.forCode(response.errorCode()))

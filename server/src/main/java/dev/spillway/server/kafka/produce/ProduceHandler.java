@@ -9,7 +9,6 @@ import dev.spillway.server.api.NodeService;
 import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.metadata.MetadataCache;
 import dev.spillway.server.kafka.metadata.Topic;
-import dev.spillway.server.kafka.produce.PartitionCheck.UnkeyedBatch;
 import dev.spillway.server.kafka.produce.ProduceOperation.Entry;
 import dev.spillway.server.kafka.wire.ClientSession;
 import dev.spillway.server.kafka.wire.Request;
@@ -43,10 +42,10 @@ public final class ProduceHandler {
 
   /**
    * @param parts has one element, unless the batch has several source partitions
-   * @param unkeyed present if the batch needs a {@link PartitionCheck}
+   * @param description present if the request needs a {@link PartitionCheck}
    */
   private record ValidBatch(
-      List<ProducerBatch> parts, Optional<UnkeyedBatch> unkeyed, Entry entry) {}
+      List<ProducerBatch> parts, Optional<PartitionCheck.Batch> description, Entry entry) {}
 
   private final NodeService node;
   private final MetadataCache cache;
@@ -83,7 +82,6 @@ public final class ProduceHandler {
   public CompletableFuture<ProduceResponseData> produce(Request request) {
     ProduceRequestData body = request.parseBody(ProduceRequestData::new);
     ClusterMetadata metadata = cache.getMetadata();
-    ClientSession session = request.getSession();
     int throttleMillis = throttle.recordRequest(request.getFrameLength(), System.nanoTime());
     metrics.countThrottle(throttleMillis);
     if (body.acks() == 0) {
@@ -91,7 +89,7 @@ public final class ProduceHandler {
     }
     var operation = new ProduceOperation(request, throttleMillis, metrics);
     List<ValidBatch> batches = new ArrayList<>();
-    ApiException rejection = null;
+    boolean hasRejection = false;
     int entryCount = Request.checkPartitionCount(body.topicData(), topic -> topic.partitionData());
     for (var topic : body.topicData()) {
       var partitionResponses = operation.addTopic(topic.name()).partitionResponses();
@@ -105,7 +103,7 @@ public final class ProduceHandler {
           batches.add(validateBatch(metadata, request, entry));
           entryCount += batches.getLast().parts().size() - 1;
         } catch (ApiException e) {
-          rejection = e;
+          hasRejection = true;
           operation.setOutcome(entry, Errors.forException(e), String.valueOf(e.getMessage()));
           logRejection(request, e);
         }
@@ -113,14 +111,13 @@ public final class ProduceHandler {
       }
     }
     // kafkajs rewinds the sequences of a whole request after an error on any of its partitions.
-    if (rejection != null && !session.isModernClient() && request.isResponseExpected()) {
-      rejectBatches(
-          operation, batches, Errors.forException(rejection), "another batch was rejected");
+    if (hasRejection && PartitionCheck.canBeFromKafkaJs(request) && request.isResponseExpected()) {
+      rejectBatches(operation, batches, Errors.NOT_ENOUGH_REPLICAS, "another batch was rejected");
       return operation.getResponse();
     }
     try {
       PartitionCheck.checkRequest(
-          session, batches.stream().flatMap(valid -> valid.unkeyed().stream()).toList());
+          request, batches.stream().flatMap(valid -> valid.description().stream()).toList());
     } catch (ApiException e) {
       logRejection(request, e);
       rejectBatches(operation, batches, Errors.forException(e), String.valueOf(e.getMessage()));
@@ -133,6 +130,7 @@ public final class ProduceHandler {
   private static void rejectBatches(
       ProduceOperation operation, List<ValidBatch> batches, Errors error, String message) {
     batches.forEach(batch -> operation.setOutcome(batch.entry().response(), error, message));
+    operation.moveFinalErrorsFirst();
     operation.finishSubmission();
   }
 
@@ -229,12 +227,13 @@ public final class ProduceHandler {
     var part =
         ProducerBatch.forKafka(
             topic.id(), partition, key, batch.getRecordCount(), entry.batch(), values);
-    int nullKeyCount = values.map(RecordValues::nullKeyCount).orElse(1);
-    boolean needsCheck =
-        needsSafeRetries && nullKeyCount > 0 && PartitionCheck.isRequired(session, entry.batch());
     return new ValidBatch(
         List.of(part),
-        needsCheck ? Optional.of(new UnkeyedBatch(part, nullKeyCount)) : Optional.empty(),
+        PartitionCheck.canBeFromKafkaJs(request)
+            ? Optional.of(
+                PartitionCheck.Batch.describe(
+                    part, values, topic.partitionCount(), needsSafeRetries))
+            : Optional.empty(),
         entry);
   }
 

@@ -6,9 +6,11 @@ import dev.spillway.server.kafka.metadata.ClusterMetadata;
 import dev.spillway.server.kafka.wire.Request;
 import dev.spillway.transport.Address;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
@@ -152,6 +154,21 @@ final class ProduceOperation {
                   .setHost(address.host())
                   .setPort(address.port()));
     }
+  }
+
+  /** kafkajs acts only on the first error of a response. No append may be pending. */
+  void moveFinalErrorsFirst() {
+    Comparator<PartitionProduceResponse> order =
+        Comparator.comparing(
+            partition ->
+                Errors.forCode(partition.errorCode()).exception() instanceof RetriableException);
+    response.responses().forEach(topic -> topic.partitionResponses().sort(order));
+    response
+        .responses()
+        .sort(
+            Comparator.comparing(
+                topic -> topic.partitionResponses().stream().findFirst().orElse(null),
+                Comparator.nullsLast(order)));
   }
 
   CompletableFuture<ProduceResponseData> getResponse() {
