@@ -9,6 +9,6 @@ The next response throws, and the callbacks of all requests in flight are droppe
 
 **Fix.** The check of the port accepts nothing. A node without a cluster id closes the connection of a client that names one.
 
-**Left.** A real mismatch, after a restore or a forced recovery, can meet the same bug of the client if it has a response from another node at that moment.
+A real mismatch met the same bug of the client, and [now closes the connection too](java-producer-hangs-through-restore.md).
 
 **Test.** `ApiVersionsTest.disconnectsWhileTheClusterIsUnknown`. The hang itself was not reproduced.

@@ -137,6 +137,11 @@ final class FakeCluster implements AutoCloseable {
     clusterId = 0;
   }
 
+  /** A restore or a forced recovery changes the id. */
+  void setClusterId(long clusterId) {
+    this.clusterId = clusterId;
+  }
+
   void startNode(int nodeId) throws IOException {
     startNode(nodeId, FakeSecurity.OPEN, null, ConnectionLimits.DEFAULT);
   }
@@ -191,6 +196,13 @@ final class FakeCluster implements AutoCloseable {
     var addresses = new NodeAddresses(address, address, address);
     members.put(nodeId, new Member(nodeId, nodeId + 1, 0, addresses, isLive, false, 0, rampStep));
     membership = new Membership(membership.getEpoch() + 1, List.copyOf(members.values()));
+    clusterListeners.forEach(Runnable::run);
+  }
+
+  void dropView() {
+    currentCatalog =
+        new SqlPlanner(FakeCluster.class.getClassLoader())
+            .apply(currentCatalog, "DROP VIEW totals");
     clusterListeners.forEach(Runnable::run);
   }
 

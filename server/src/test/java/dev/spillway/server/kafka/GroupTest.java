@@ -80,6 +80,18 @@ class GroupTest {
   }
 
   @Test
+  void memberCommitsTheOffsetsOfADroppedViewWithoutStoringThem() {
+    try (var consumer = subscribe(RangeAssignor.class)) {
+      assertThat(consumer.poll(TIMEOUT)).hasSize(2);
+      cluster.dropView();
+
+      consumer.commitSync(Map.of(PARTITION, new OffsetAndMetadata(2, "dropped")), TIMEOUT);
+
+      assertThat(cluster.values.values()).isNotEmpty().noneMatch(text -> text.endsWith("dropped"));
+    }
+  }
+
+  @Test
   void adminClientListsDescribesResetsAndDeletesGroups() throws Exception {
     try (var admin = Admin.create(cluster.createConfig(Map.of()))) {
       try (var consumer = subscribe(RangeAssignor.class)) {

@@ -90,7 +90,42 @@ public final class OffsetHandler {
                     body.groupId(),
                     (group, epoch) -> saveOffsets(group, epoch, body, offsets, topicsById),
                     error -> error))
-        .thenApply(error -> applyGroupError(response, error));
+        .thenCompose(
+            error ->
+                error == Errors.NONE && !body.memberId().isEmpty()
+                    ? acceptDroppedPartitions(response)
+                    : completedFuture(applyGroupError(response, error)));
+  }
+
+  /**
+   * A member commits the partitions of a dropped view before it rejoins. The Java client and
+   * kafka-python would retry UNKNOWN_TOPIC_OR_PARTITION for minutes, and read no other view.
+   */
+  private CompletableFuture<OffsetCommitResponseData> acceptDroppedPartitions(
+      OffsetCommitResponseData response) {
+    short unknownCode = Errors.UNKNOWN_TOPIC_OR_PARTITION.code();
+    if (response.topics().stream()
+        .flatMap(topic -> topic.partitions().stream())
+        .noneMatch(partition -> partition.errorCode() == unknownCode)) {
+      return completedFuture(response);
+    }
+    // A node that is behind must not discard the offsets of a new view.
+    return cache
+        .awaitLatestMetadata()
+        .thenApply(
+            metadata -> {
+              for (var topicResponse : response.topics()) {
+                Topic topic = metadata.findTopic(topicResponse.name());
+                topicResponse.partitions().stream()
+                    .filter(partition -> partition.errorCode() == unknownCode)
+                    .filter(
+                        partition ->
+                            topic == null || !topic.hasPartition(partition.partitionIndex()))
+                    .forEach(partition -> partition.setErrorCode(Errors.NONE.code()));
+              }
+              return response;
+            })
+        .exceptionally(_ -> response);
   }
 
   public CompletableFuture<OffsetFetchResponseData> fetchOffsets(Request request) {

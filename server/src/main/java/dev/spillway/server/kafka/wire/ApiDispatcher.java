@@ -91,13 +91,14 @@ public final class ApiDispatcher implements ApiHandler {
           ? Errors.NONE
           : Errors.INVALID_REQUEST;
     }
-    if (cluster.clusterId() == 0) {
-      // A mismatch makes the Java client drop its other connections, and can lose their callbacks.
-      throw new InvalidRequestException("this node does not know its cluster yet");
+    if (!body.clusterId().equals(cluster.formatClusterId()) || body.nodeId() != cluster.nodeId()) {
+      // On REBOOTSTRAP_REQUIRED, kafka-clients 4.4 can lose the callbacks of its other connections.
+      // After a disconnect, it asks another node for metadata, or else its bootstrap servers.
+      throw new InvalidRequestException(
+          "the client expects another cluster or node than node %d of %s"
+              .formatted(cluster.nodeId(), cluster.formatClusterId()));
     }
-    return body.clusterId().equals(cluster.formatClusterId()) && body.nodeId() == cluster.nodeId()
-        ? Errors.NONE
-        : Errors.REBOOTSTRAP_REQUIRED;
+    return Errors.NONE;
   }
 
   private ApiVersionsResponseData listVersions() {
