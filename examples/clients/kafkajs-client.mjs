@@ -7,6 +7,7 @@ import { createInterface } from 'node:readline';
 import kafkajs from 'kafkajs';
 
 const MESSAGES_PER_SEND = 100;
+const RESTART_DELAY_MS = 1000;
 
 // A request timeout does not make kafkajs refresh its metadata, so only this moves it off a silent node.
 const METADATA_MAX_AGE_MS = 2000;
@@ -50,9 +51,15 @@ async function printRows(kafka, view, groupId) {
     maxWaitTimeInMs: 50,
     metadataMaxAge: METADATA_MAX_AGE_MS,
   });
+  const runConsumer = () =>
+    consumer.run({ eachMessage: async ({ message }) => console.log(String(message.value)) });
+  // Whatever RETRY says, kafkajs stops a consumer if no node answers its search for the coordinator.
+  consumer.on(consumer.events.CRASH, ({ payload }) => {
+    if (!payload.restart) setTimeout(runConsumer, RESTART_DELAY_MS);
+  });
   await consumer.connect();
   await consumer.subscribe({ topic: view, fromBeginning: true });
-  await consumer.run({ eachMessage: async ({ message }) => console.log(String(message.value)) });
+  await runConsumer();
 }
 
 const [command, brokers, topic, group] = process.argv.slice(2);

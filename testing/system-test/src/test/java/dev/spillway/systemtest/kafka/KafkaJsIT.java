@@ -5,6 +5,7 @@ import static dev.spillway.systemtest.kafka.EventTable.createEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.LocalCluster;
@@ -13,7 +14,9 @@ import dev.spillway.systemtest.kafka.FaultProxy.FaultPlan;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
@@ -122,6 +125,37 @@ class KafkaJsIT {
             .as("attempt %d", attempt)
             .doesNotThrowAnyException();
       }
+    }
+  }
+
+  /** In an outage, this error depends on timing, so a preloaded module injects it. */
+  @Test
+  void exampleConsumerContinuesAfterNoNodeNamesItsCoordinator() throws Exception {
+    Path injector =
+        Files.writeString(
+            directory.resolve("fail-coordinator-search.cjs"),
+            """
+            const { prototype } = require('%s/src/broker');
+            const { findGroupCoordinator } = prototype;
+            let attemptCount = 0;
+            prototype.findGroupCoordinator = async function (options) {
+              if (attemptCount++ < 6) throw new Error('injected timeout');
+              return findGroupCoordinator.call(this, options);
+            };
+            """
+                .formatted(StockClient.installKafkaJs()));
+    String brokers = cluster.getBootstrapServers();
+    ClientProcess.run(
+        directory, StockClient.KAFKAJS.createProduceCommand(brokers), createEvents("restart", 1));
+    List<String> command =
+        new ArrayList<>(StockClient.KAFKAJS.createConsumeCommand(brokers, "restarting"));
+    command.addAll(1, List.of("--require", injector.toString()));
+
+    try (ClientProcess consumer = ClientProcess.start(directory, command, List.of())) {
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .untilAsserted(
+              () -> assertThat(consumer.readLines()).anyMatch(row -> row.contains("restart")));
     }
   }
 
