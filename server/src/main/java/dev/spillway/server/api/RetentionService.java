@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Reads and changes the retention of results. Threads are as in {@link NodeService}. */
 public interface RetentionService {
@@ -24,13 +25,17 @@ public interface RetentionService {
   /** A topic for which a consumer group has committed offsets. */
   record Subscription(String groupId, String topicName) {}
 
-  /** The next offset that a consumer reads. */
-  record Position(int streamId, int partition, long offset) {}
+  /**
+   * The next offset that a consumer reads.
+   *
+   * @param isReadable is as for {@link ResultStreams#fetch}
+   */
+  record Position(int streamId, int partition, long offset, Predicate<String> isReadable) {}
 
   /**
    * How far a consumer is behind.
    *
-   * @param lostCount the offsets from its position to past the latest deleted row
+   * @param lostCount the offsets from its position to past the latest deleted row that it may read
    * @param retentionUse the larger of its oldest unread row's age and its unread rows' size, each
    *     as a fraction of its limit. Rows are deleted at 1
    */

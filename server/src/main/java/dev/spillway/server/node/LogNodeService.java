@@ -18,6 +18,7 @@ import dev.spillway.log.state.command.SourcePosition;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.time.TimeGaps;
 import dev.spillway.server.api.BackupService;
+import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.api.ClusterStatus;
 import dev.spillway.server.api.ClusterView;
 import dev.spillway.server.api.NodeService;
@@ -63,6 +64,7 @@ final class LogNodeService implements NodeService, LogListener {
   private final ResultStreams results;
   private final BackupService backups;
   private final ReleaseGate releaseGate;
+  private final ClientSecurity security;
   private final ProducerRejections rejections = new ProducerRejections();
   private final AtomicInteger pendingAppendCount = new AtomicInteger();
   private final List<Runnable> clusterListeners = new CopyOnWriteArrayList<>();
@@ -81,8 +83,10 @@ final class LogNodeService implements NodeService, LogListener {
       CatalogService catalogs,
       Dataflow dataflow,
       ReleaseGate releaseGate,
+      ClientSecurity security,
       PrometheusRegistry registry) {
     this.releaseGate = releaseGate;
+    this.security = security;
     this.log = log;
     this.access = access;
     this.catalogs = catalogs;
@@ -242,7 +246,7 @@ final class LogNodeService implements NodeService, LogListener {
   @Override
   public CompletableFuture<Map<RetentionService.Subscription, RetentionService.Lag>> loadGroupLags(
       boolean isLocalOnly, Executor executor) {
-    return new GroupLags(this, new MetadataCache(this)).loadLags(isLocalOnly, executor);
+    return new GroupLags(this, new MetadataCache(this), security).loadLags(isLocalOnly, executor);
   }
 
   @Override

@@ -110,7 +110,8 @@ final class LogRetentionService implements RetentionService {
     }
     return new Lag(
         unreadCount,
-        stream.countOffsets(partition, offset, stream.getCompleteOffset(partition)),
+        stream.countOffsets(
+            partition, offset, stream.getCompleteOffset(partition, position.isReadable())),
         retentionUse);
   }
 

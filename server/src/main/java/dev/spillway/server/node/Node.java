@@ -136,7 +136,14 @@ public final class Node implements AutoCloseable {
             registry);
     LogNodeService service =
         new LogNodeService(
-            log, mainLoop, access, catalogs, dataflow, transport.getReleaseGate(), registry);
+            log,
+            mainLoop,
+            access,
+            catalogs,
+            dataflow,
+            transport.getReleaseGate(),
+            config.security(),
+            registry);
     // Whatever can fail comes before the log starts, so that a failed start fences no incarnation.
     KafkaServer kafka = startEndpoints(service);
     awaitLoading(chunkLoading);

@@ -180,7 +180,7 @@ public final class LogResultStreams implements ResultStreams {
         streamId,
         partition,
         stream -> {
-          OffsetRange range = getRange(streamId, partition);
+          OffsetRange range = getReadableRange(stream, partition, isReadable);
           OffsetGap gap = stream.findNextGap(offset).orElse(null);
           if (gap != null
               && offset >= Math.max(range.startOffset(), gap.startOffsets().get(partition))) {
@@ -218,6 +218,16 @@ public final class LogResultStreams implements ResultStreams {
                     return new FetchResult(range, batches);
                   });
         });
+  }
+
+  /** A reader that is behind only the deleted rows of other tables has lost none. */
+  private static OffsetRange getReadableRange(
+      ResultStream stream, int partition, Predicate<String> isReadable) {
+    long startOffset = stream.getStartOffset(partition);
+    if (stream.getId() == DEAD_LETTERS) {
+      startOffset = Math.min(startOffset, stream.getCompleteOffset(partition, isReadable));
+    }
+    return new OffsetRange(startOffset, stream.getEndOffset(partition));
   }
 
   private static long getFirstRowCount(IndexPage page) {

@@ -89,6 +89,18 @@ class FetchTest {
         };
   }
 
+  /** librdkafka fetches past a batch without rows, but commits only past records. */
+  @Test
+  void gapIsAControlRecordAlsoForAClientWithCompression() throws Exception {
+    cluster.streams.publishGap();
+    client.negotiateVersions().send(createFetch(3, 0), 11);
+
+    var gap = ((MemoryRecords) client.receiveFetch().records()).firstBatch();
+
+    assertThat(gap.isControlBatch()).isTrue();
+    assertThat(gap.lastOffset()).isEqualTo(3);
+  }
+
   @Test
   void oldClientGetsOnlyTheRowsAroundGaps() throws Exception {
     var fetch = createFetch(3, 0);

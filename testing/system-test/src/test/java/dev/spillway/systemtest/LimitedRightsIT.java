@@ -17,7 +17,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -70,13 +73,7 @@ class LimitedRightsIT {
     // The shop's dead letters have another table's before, between and after them.
     int count = 0;
     for (String table : List.of("payments", "orders", "payments", "orders", "payments")) {
-      String body = "{\"id\":\"bad %s %d\"}".formatted(table, count++);
-      cluster.sendWithRetries(
-          cluster
-              .createRequest(0, "/v1/tables/" + table + "/events")
-              .POST(BodyPublishers.ofString(body)));
-      int expectedCount = count;
-      cluster.awaitStatus(status -> status.path("dead_letter_count").asInt() == expectedCount);
+      sendDeadLetter(cluster, table, count++);
     }
   }
 
@@ -182,6 +179,62 @@ class LimitedRightsIT {
             List.of())) {
       assertOnlyOwnDeadLetters(kcat.awaitResult().toString());
     }
+  }
+
+  @Test
+  void groupThatHasReadItsDeadLettersLosesNoneWhenAnotherTablesExpire(@TempDir Path ownDirectory)
+      throws Exception {
+    TopicPartition partition = new TopicPartition("dead_letters", 0);
+    try (LocalCluster expiring =
+        LocalCluster.builder(ownDirectory)
+            .withNodes(1)
+            .withSql(SCRIPT.formatted("orders") + SCRIPT.formatted("payments"))
+            .withToken(ClusterSecret.generateText())
+            .withSetting("user.shop.password", SECRET)
+            .withSetting("user.shop.rights", "dead-letters:orders")
+            .withSetting("cluster.retention-ms", 5_000)
+            .start()) {
+      sendDeadLetter(expiring, "orders", 0);
+      sendDeadLetter(expiring, "payments", 1);
+      Map<String, Object> config = new HashMap<>(createConfig("shop", SECRET));
+      config.put("bootstrap.servers", expiring.getBootstrapServers());
+      config.putAll(
+          Map.of("group.id", "shop:a", "auto.offset.reset", "none", "enable.auto.commit", false));
+      try (var consumer =
+          new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+        consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .pollInSameThread()
+            .until(() -> consumer.beginningOffsets(Set.of(partition)).get(partition) == 2);
+        assertThat(expiring.getJson(0, "/v1/consumer-groups").at("/lags/0/lost_rows").asText())
+            .isEqualTo("0");
+        expiring.sendWithRetries(
+            expiring
+                .createRequest(0, "/v1/retention")
+                .header("If-Match", "*")
+                .POST(BodyPublishers.ofString("{\"retention_ms\":3600000}")));
+        sendDeadLetter(expiring, "orders", 2);
+
+        consumer.assign(Set.of(partition));
+        assertThat(consumer.poll(LocalCluster.TIMEOUT))
+            .map(ConsumerRecord::offset)
+            .containsExactly(2L);
+        consumer.seek(partition, 0);
+        assertThatThrownBy(() -> consumer.poll(LocalCluster.TIMEOUT))
+            .isInstanceOf(OffsetOutOfRangeException.class);
+      }
+    }
+  }
+
+  private static void sendDeadLetter(LocalCluster target, String table, int index)
+      throws Exception {
+    String body = "{\"id\":\"bad %s %d\"}".formatted(table, index);
+    target.sendWithRetries(
+        target
+            .createRequest(0, "/v1/tables/" + table + "/events")
+            .POST(BodyPublishers.ofString(body)));
+    target.awaitStatus(status -> status.path("dead_letter_count").asInt() == index + 1);
   }
 
   @Test

@@ -101,6 +101,21 @@ public final class ResultStream {
     return streamId == ResultIndex.DEAD_LETTERS ? deletedEndOffset : getStartOffset(partition);
   }
 
+  /**
+   * Returns the offset from which no row is deleted whose table or view meets {@code isReadable}.
+   * In a system stream, that can be below the start offset.
+   */
+  public long getCompleteOffset(int partition, Predicate<String> isReadable) {
+    long completeOffset = getCompleteOffset(partition);
+    if (streamId > 0 || deletedRows.getEndOffset() < completeOffset) {
+      return completeOffset;
+    }
+    return deletedRows.listDeletions(isReadable).stream()
+        .mapToLong(deletion -> Math.min(completeOffset, deletion.endOffset()))
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the offset that the next row of {@code partition} will get. */
   public long getEndOffset(int partition) {
     return endOffsets[partition];

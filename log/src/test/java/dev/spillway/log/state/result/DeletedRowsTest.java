@@ -49,6 +49,25 @@ class DeletedRowsTest {
   }
 
   @Test
+  void theCompleteOffsetOfAReaderIgnoresTheDeletionsOfOtherTables() {
+    publishRows(-1, "orders", 1_000);
+    publishRows(-2, "logs", 2_000);
+    stream.expireWhile(50_000, _ -> true);
+
+    assertThat(stream.getCompleteOffset(0, "orders"::equals)).isEqualTo(5);
+    assertThat(stream.getCompleteOffset(0, "clicks"::equals)).isZero();
+    assertThat(stream.getCompleteOffset(0, _ -> true)).isEqualTo(10);
+  }
+
+  @Test
+  void aDeletionWithoutARecordedTableConcernsTheCompleteOffsetOfAllReaders() {
+    publishRows(-2, "logs", 2_000);
+    stream.deleteFirst(-2);
+
+    assertThat(stream.getCompleteOffset(0, "orders"::equals)).isEqualTo(5);
+  }
+
+  @Test
   void theOldestOfManyTablesAreMerged() {
     DeletedRows deleted = new DeletedRows();
     for (int index = 0; index < 2_000; index++) {

@@ -198,9 +198,11 @@ final class PartitionRead {
     MemoryRecords records = MemoryRecords.EMPTY;
     if (includeRecords && getByteCount() > 0) {
       ByteBuffer batches = result.batches();
+      // The conversion turns a batch without rows into a control record, which librdkafka commits.
+      boolean isConverted = decompress || batches.remaining() == BatchFormat.HEADER_BYTES;
       records =
           MemoryRecords.readableRecords(
-              decompress ? BatchDecompressor.decompress(batches, maxBytes) : batches.slice());
+              isConverted ? BatchDecompressor.decompress(batches, maxBytes) : batches.slice());
     }
     var response = new PartitionData().setPartitionIndex(partition).setErrorCode(error.code());
     if (error == Errors.NONE && getByteCount() == 0 && isLeaderOutdated(metadata)) {

@@ -1,6 +1,10 @@
 package dev.spillway.server.kafka.group;
 
+import dev.spillway.server.api.ClientSecurity;
+import dev.spillway.server.api.ClientSecurity.Right;
+import dev.spillway.server.api.ClientSecurity.User;
 import dev.spillway.server.api.NodeService;
+import dev.spillway.server.api.ResultStreams;
 import dev.spillway.server.api.RetentionService.Lag;
 import dev.spillway.server.api.RetentionService.Position;
 import dev.spillway.server.api.RetentionService.Subscription;
@@ -14,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -23,10 +28,12 @@ import java.util.stream.Collectors;
 public final class GroupLags {
   private final NodeService node;
   private final MetadataCache cache;
+  private final ClientSecurity security;
 
-  public GroupLags(NodeService node, MetadataCache cache) {
+  public GroupLags(NodeService node, MetadataCache cache, ClientSecurity security) {
     this.node = node;
     this.cache = cache;
+    this.security = security;
   }
 
   /** See {@link NodeService#loadGroupLags}. */
@@ -57,12 +64,26 @@ public final class GroupLags {
                     positions
                         .computeIfAbsent(
                             new Subscription(groupId, topicName), _ -> new ArrayList<>())
-                        .add(new Position(key.streamId(), key.partition(), committed.offset()));
+                        .add(createPosition(groupId, key, committed.offset()));
                   }
                 }));
     return node.getRetention()
         .computeLags(positions.values().stream().flatMap(List::stream).toList())
         .thenApplyAsync(lagByPosition -> sumPartitions(positions, lagByPosition), executor);
+  }
+
+  /** A limited reader's groups start with its name, and lose only the rows that it may read. */
+  private Position createPosition(String groupId, StreamPartition key, long offset) {
+    Optional<User> owner =
+        Optional.of(groupId)
+            .filter(id -> key.streamId() == ResultStreams.DEAD_LETTERS && id.contains(":"))
+            .flatMap(id -> security.findUser(id.substring(0, id.indexOf(':'))))
+            .filter(user -> user.hasRightForAnyName(Right.DEAD_LETTERS));
+    return new Position(
+        key.streamId(),
+        key.partition(),
+        offset,
+        table -> owner.isEmpty() || owner.get().canReadRows(key.streamId(), table));
   }
 
   private static Map<Subscription, Lag> sumPartitions(
