@@ -58,8 +58,7 @@ final class StepLimits {
       stepCountsByTableId.merge(steps.getTableId(), (long) steps.getStepCount(), Long::sum);
       long watermarkMillis =
           state.getWindows().findWatermark(steps.getTableId()).map(Watermark::getMillis).orElse(0L);
-      long uncollectedCount =
-          steps.estimateUncollectedSteps(watermarkMillis, MAX_CLOSED_STEP_COUNT);
+      long uncollectedCount = steps.computeUncollectedSteps(watermarkMillis, MAX_CLOSED_STEP_COUNT);
       uncollectedCountsByTableId.merge(steps.getTableId(), uncollectedCount, Long::sum);
       // Until the first window is collected, a burst of live input looks like history too.
       long closedCount =

@@ -107,7 +107,7 @@ public final class EventSteps {
    * Returns an upper bound of the steps in the input that is not collected yet, if {@code
    * watermarkMillis} is at least {@code minCount} steps ahead of the collected input. Otherwise 0.
    */
-  public long estimateUncollectedSteps(long watermarkMillis, int minCount) {
+  public long computeUncollectedSteps(long watermarkMillis, int minCount) {
     if (logs.isEmpty()
         || (watermarkMillis - sealedMillis) / output.getVersion(sealedMillis).windowMillis()
             < minCount) {
