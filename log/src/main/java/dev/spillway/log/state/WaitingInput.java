@@ -1,15 +1,22 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.input.SliceInput;
 import dev.spillway.log.state.window.Slice;
+import dev.spillway.log.state.window.StateSegment;
+import dev.spillway.log.state.window.TableLog;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Bounds the stored input of the tables that have {@link WaitingViews}, as one node sees it. */
+/**
+ * Bounds the stored input of the tables that have {@link WaitingViews}, as one node sees it. That
+ * includes the changes of the keyed tables that they join, which cannot be compacted meanwhile.
+ */
 public final class WaitingInput {
   private static final long UPDATE_INTERVAL_MILLIS = 1_000;
 
@@ -58,6 +65,22 @@ public final class WaitingInput {
         sizesByTableId.merge(slice.tableId(), size, Size::add);
       }
     }
+    for (TableDefinition table : state.getCatalog().tables()) {
+      if (table.isKeyed()
+          && state.getWindows().listJoiningViewIds(table.id()).stream()
+              .map(OutputId.Rows::new)
+              .anyMatch(waitingViews::contains)) {
+        state.getWindows().findTableLog(table.id()).map(TableLog::listNewSegments).stream()
+            .flatMap(List::stream)
+            .forEach(
+                segment -> sizesByTableId.merge(table.id(), measureSegment(segment), Size::add));
+      }
+    }
+  }
+
+  private static Size measureSegment(StateSegment segment) {
+    return new Size(
+        segment.getByteCount(), CHUNK_HEAP_BYTES * (1 + segment.streamChunkIds().count()));
   }
 
   /**

@@ -71,6 +71,11 @@ public final class TableLog {
     return List.copyOf(segments.headMap(endMillis).values());
   }
 
+  /** Returns the segments that no compaction has taken yet. */
+  public List<StateSegment> listNewSegments() {
+    return List.copyOf(segments.tailMap(getMinVersionMillis()).values());
+  }
+
   /** Returns the size of one copy of all segments. */
   public long getByteCount() {
     return segments.values().stream().mapToLong(StateSegment::getByteCount).sum();

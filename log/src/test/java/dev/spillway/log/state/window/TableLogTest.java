@@ -18,11 +18,15 @@ import dev.spillway.log.state.LostInput;
 import dev.spillway.log.state.SequencerFixture;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.UnavailableData;
+import dev.spillway.log.state.WaitingInput;
 import dev.spillway.log.state.WindowTable;
 import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.Command;
+import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.command.ResultHeader;
+import dev.spillway.log.state.command.Stall;
 import dev.spillway.log.state.input.InputChunk;
 import dev.spillway.log.state.producer.AppendResult;
 import java.time.Duration;
@@ -140,29 +144,7 @@ class TableLogTest {
 
   @Test
   void unpublishedWindowKeepsItsVersionAndItsTable() {
-    Expression row =
-        new Lookup(
-                TABLE_ID,
-                TABLE.name(),
-                TABLE.epochUnit(),
-                List.of(new Expression.Literal(DataType.BIGINT, 1L)))
-            .toCall(DataType.elementRow(List.of()));
-    ViewDefinition plain = SequencerFixture.createView(7, 1000);
-    ViewDefinition joining =
-        new ViewDefinition(
-            7,
-            plain.name(),
-            "joining",
-            plain.tableId(),
-            1000,
-            Optional.empty(),
-            plain.filter(),
-            List.of(),
-            List.of(),
-            plain.having(),
-            Optional.empty(),
-            List.of(new NamedExpression("row", row)));
-    setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of(joining));
+    createJoiningView();
     IntStream.range(0, 12).forEach(_ -> runWindow());
     long versionMillis = Lookup.getVersionMillis(sequencer.timeMillis + 1000);
     sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
@@ -172,13 +154,33 @@ class TableLogTest {
     assertThat(getLog().listSegments(versionMillis)).isNotEmpty().isEqualTo(version);
     assertThat(
             sequencer.state.findCatalogRefusalReason(
-                new Catalog(99, List.of(SequencerFixture.TABLE), List.of(plain), List.of())))
+                new Catalog(
+                    99,
+                    List.of(SequencerFixture.TABLE),
+                    List.of(SequencerFixture.createView(7, 1000)),
+                    List.of())))
         .get()
         .asString()
         .contains("view7 join table prices");
     setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of());
     runWindow();
     assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSizeLessThan(16);
+  }
+
+  @Test
+  void changesThatAWaitingViewKeepsFromCompactionAreBounded() {
+    createJoiningView();
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    IntStream.range(0, 60).forEach(_ -> runWindow());
+    assertThat(findWaitingRefusal()).isEmpty();
+
+    Stall stall = new Stall(List.of(7), "no model", Optional.empty());
+    sequencer.applyAsLeader(
+        new Command.Report(1, NodeReport.IDLE.withStalls(List.of(stall)), false));
+
+    assertThat(findWaitingRefusal().map(Refusal::cause)).contains(Refusal.Cause.MEMORY);
+    setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of());
+    assertThat(findWaitingRefusal()).isEmpty();
   }
 
   @Test
@@ -226,6 +228,38 @@ class TableLogTest {
             log.listSegments(position.completeMillis()).stream()
                 .flatMap(StateSegment::streamChunkIds)
                 .toList());
+  }
+
+  private void createJoiningView() {
+    Expression row =
+        new Lookup(
+                TABLE_ID,
+                TABLE.name(),
+                TABLE.epochUnit(),
+                List.of(new Expression.Literal(DataType.BIGINT, 1L)))
+            .toCall(DataType.elementRow(List.of()));
+    ViewDefinition plain = SequencerFixture.createView(7, 1000);
+    ViewDefinition joining =
+        new ViewDefinition(
+            7,
+            plain.name(),
+            "joining",
+            plain.tableId(),
+            1000,
+            Optional.empty(),
+            plain.filter(),
+            List.of(),
+            List.of(),
+            plain.having(),
+            Optional.empty(),
+            List.of(new NamedExpression("row", row)));
+    setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of(joining));
+  }
+
+  private Optional<Refusal> findWaitingRefusal() {
+    WaitingInput input = new WaitingInput(1 << 20);
+    input.update(sequencer.state);
+    return input.findRefusal(TABLE, Long.MAX_VALUE);
   }
 
   private void setCatalog(List<TableDefinition> tables, List<ViewDefinition> views) {
