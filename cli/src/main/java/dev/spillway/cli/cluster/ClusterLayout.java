@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.Setting;
 import dev.spillway.server.config.Settings;
+import dev.spillway.server.node.StartupSettings;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
@@ -121,7 +122,11 @@ record ClusterLayout(
         + MIN_HEAP_MEBIBYTES
         + "m -Xmx"
         + heapMebibytes
-        + "m -XX:ActiveProcessorCount="
+        + "m -D"
+        + StartupSettings.DISK_NODE_COUNT_PROPERTY
+        + "="
+        + maxNodeCount
+        + " -XX:ActiveProcessorCount="
         + Math.max(2, Math.round(getCoresPerNode()))
         + (getCoresPerNode() < 2 ? SMALL_NODE_COMPILER_OPTIONS : "");
   }

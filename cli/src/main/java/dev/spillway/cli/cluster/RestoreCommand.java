@@ -11,6 +11,7 @@ import dev.spillway.server.config.Settings;
 import dev.spillway.server.node.DataDirectory;
 import dev.spillway.transport.Address;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -44,6 +45,9 @@ import picocli.CommandLine.Parameters;
       "2:The arguments or the configuration are invalid."
     })
 public final class RestoreCommand implements Callable<Integer> {
+  /** Exists in the directory of {@code --nodes} until all its nodes are prepared. */
+  private static final String UNFINISHED_FILE_NAME = "unfinished-restore";
+
   @Parameters(
       paramLabel = "SOURCE",
       arity = "1..*",
@@ -147,7 +151,12 @@ public final class RestoreCommand implements Callable<Integer> {
           "--nodes is %d, expected 1 to %d".formatted(count, ClusterStartCommand.MAX_NODE_COUNT));
     }
     Path root = dataDirectory.toAbsolutePath().normalize();
-    if (!ClusterFiles.findNodeIds(root).isEmpty()) {
+    Path marker = root.resolve(UNFINISHED_FILE_NAME);
+    if (Files.exists(marker)) {
+      // No cluster has formed while node 0 is unfinished.
+      RestoredCluster.checkTarget(
+          root.resolve(ClusterLayout.NODE_PREFIX + RestoredCluster.FIRST_NODE_ID));
+    } else if (!ClusterFiles.findNodeIds(root).isEmpty()) {
       throw new IOException(root + " holds nodes; move it away, or choose another directory");
     }
     RestoreSource source = openSource();
@@ -158,6 +167,10 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     RestoredCluster cluster = new RestoredCluster(source, addresses, Optional.empty());
     try (DataDirectory _ = DataDirectory.lock(root, "cluster")) {
+      Files.writeString(marker, "");
+      for (int id : ClusterFiles.findNodeIds(root)) {
+        ClusterFiles.deleteDirectory(root.resolve(ClusterLayout.NODE_PREFIX + id));
+      }
       // From this file, cluster start takes the number of nodes and their ports.
       ClusterFiles.replaceFile(
           root.resolve(ClusterFiles.CONFIG_FILE_NAME),
@@ -169,6 +182,7 @@ public final class RestoreCommand implements Callable<Integer> {
       for (int id = count - 1; id >= 0; id--) {
         cluster.prepareNode(id, root.resolve(ClusterLayout.NODE_PREFIX + id));
       }
+      Files.delete(marker);
     }
     System.out.printf(
         "prepared %d nodes of cluster %016x in %s%n", count, cluster.getClusterId(), root);

@@ -19,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.ExitCode;
 
 /**
@@ -160,7 +161,12 @@ final class Supervisor implements Provisioner, AutoCloseable {
     if (canGrow()) {
       settings.put(Settings.AUTO_INIT.key(), "false");
     }
-    boolean isAlone = ClusterFiles.findNodeIds(layout.root()).stream().allMatch(id -> id == nodeId);
+    // A seed that is started with this node may have no directory yet.
+    boolean isAlone =
+        Stream.concat(
+                ClusterFiles.findNodeIds(layout.root()).stream(),
+                nodes.headMap(layout.nodeCount()).keySet().stream())
+            .allMatch(id -> id == nodeId);
     if (canGrow() || !isAlone) {
       settings.put(Settings.RESUME_ALONE.key(), Boolean.toString(isAlone));
     }

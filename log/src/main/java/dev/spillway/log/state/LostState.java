@@ -1,6 +1,7 @@
 package dev.spillway.log.state;
 
 import dev.spillway.log.state.LostInput.DamagedWindow;
+import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.log.state.window.StateLog;
 import dev.spillway.log.state.window.StateSegment;
 import dev.spillway.log.state.window.Step;
@@ -17,6 +18,26 @@ record LostState(SequencerState state) {
   private record LostSegment(StateLog log, Step step, StateSegment segment) {}
 
   Stream<DamagedWindow> streamDamagedWindows() {
+    return Stream.concat(
+        streamLostRunningState(),
+        state.getWindows().getEventSteps().stream()
+            .flatMap(steps -> findLostSteps(steps).stream()));
+  }
+
+  private Optional<DamagedWindow> findLostSteps(EventSteps steps) {
+    return steps
+        .findLostSpan(this::isUnreadable)
+        .map(
+            span ->
+                new DamagedWindow(
+                    steps.getTableId(),
+                    steps.getOutput().getName(),
+                    span.startMillis(),
+                    span.endMillis(),
+                    steps.getCounts(span.startMillis()).recordCount()));
+  }
+
+  private Stream<DamagedWindow> streamLostRunningState() {
     return listLostSegments().stream()
         .map(
             lost ->
@@ -31,7 +52,10 @@ record LostState(SequencerState state) {
                         .sum()));
   }
 
-  /** Makes each such state of the table begin again, and returns whether there was one. */
+  /**
+   * Makes each such running state of the table begin again, gives up such steps by event time, and
+   * returns whether there were any.
+   */
   boolean skipState(int tableId) {
     List<LostSegment> lostSegments =
         listLostSegments().stream().filter(lost -> lost.step.view().tableId() == tableId).toList();
@@ -40,7 +64,12 @@ record LostState(SequencerState state) {
           .getChunks()
           .releaseResults(lost.log.skipInput(lost.segment.startMillis(), lost.segment.endMillis()));
     }
-    return !lostSegments.isEmpty();
+    List<EventSteps> lostSteps =
+        state.getWindows().getEventSteps().stream()
+            .filter(steps -> steps.getTableId() == tableId && findLostSteps(steps).isPresent())
+            .toList();
+    lostSteps.forEach(steps -> steps.discardLostSegments(this::isUnreadable, state.getChunks()));
+    return !lostSegments.isEmpty() || !lostSteps.isEmpty();
   }
 
   /** Returns the latest unreadable segment of each running state. */

@@ -284,7 +284,7 @@ public final class SequencerState {
         Math.max(resumeMillis, endMillis),
         input.getEventCount(),
         viewId -> windows.findNextWindowStart(new OutputId.Rows(viewId)).orElseThrow());
-    windows.applyLostHistory();
+    windows.applyLostHistory(entry.version());
     if (entry.version() > 9) {
       deduplication.recordRestore(catalog.nextId(), endMillis);
       results.getLostEvents().recordRestore(catalog, resumeMillis, endMillis);

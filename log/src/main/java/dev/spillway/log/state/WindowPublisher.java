@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.membership.FeatureLevels;
 import dev.spillway.log.state.result.ResultIndex;
 import dev.spillway.log.state.window.CollectedLog;
 import dev.spillway.log.state.window.DerivedInput;
@@ -17,6 +18,7 @@ import dev.spillway.log.state.window.Slice;
 import dev.spillway.log.state.window.StateLog;
 import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.log.state.window.TableLog;
+import dev.spillway.log.state.window.WindowSummary;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +41,7 @@ final class WindowPublisher {
   private final OutputLifecycle lifecycle;
   private final ChunkTable chunks;
   private final ResultIndex results;
+  private final FeatureLevels featureLevels;
 
   WindowPublisher(
       OutputTable outputs,
@@ -46,13 +49,15 @@ final class WindowPublisher {
       IntervalCommitter committer,
       OutputLifecycle lifecycle,
       ChunkTable chunks,
-      ResultIndex results) {
+      ResultIndex results,
+      FeatureLevels featureLevels) {
     this.outputs = outputs;
     this.slices = slices;
     this.committer = committer;
     this.lifecycle = lifecycle;
     this.chunks = chunks;
     this.results = results;
+    this.featureLevels = featureLevels;
   }
 
   void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
@@ -176,10 +181,17 @@ final class WindowPublisher {
       List<List<Command.CommitResult>> groups,
       long nowMillis,
       StateListener listener) {
+    WindowSummary summary = WindowSummary.create(output, windowCount, groups);
+    // Level 1 publishes a window without a known record as an empty one, although it was given up.
+    if (featureLevels.getCommittedLevel() > 1
+        && (summary.isSkipped()
+            || (groups.isEmpty() && output.isInputSkipped(summary.startMillis())))) {
+      summary = summary.toSkipped();
+    }
     if (output.findInnerRole().isPresent()) {
-      outputs.innerViews.passToReader(output, windowCount, groups);
+      outputs.innerViews.passToReader(output, summary, groups);
     } else {
-      results.publish(output, windowCount, groups, nowMillis, listener::onPublished);
+      results.publish(output, summary, groups, nowMillis, listener::onPublished);
     }
   }
 

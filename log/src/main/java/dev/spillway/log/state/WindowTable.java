@@ -58,7 +58,8 @@ public final class WindowTable {
     slices = new SliceTable(outputs, chunks, featureLevels);
     committer = new IntervalCommitter(outputs, slices, chunks);
     lifecycle = new OutputLifecycle(outputs, slices, chunks, results, featureLevels);
-    publisher = new WindowPublisher(outputs, slices, committer, lifecycle, chunks, results);
+    publisher =
+        new WindowPublisher(outputs, slices, committer, lifecycle, chunks, results, featureLevels);
     migration = new WindowMigration(outputs, slices, chunks);
   }
 
@@ -253,16 +254,28 @@ public final class WindowTable {
   }
 
   /** Takes a new lost interval out of the windows of all views. */
-  void applyLostHistory() {
+  void applyLostHistory(int entryVersion) {
     outputs.listOutputs().forEach(output -> output.setLostHistory(results.getLostHistory()));
     // Lost events that are sent again reach their steps, so only the running state begins again.
     long endMillis = results.getLostHistory().intervals().getLast().endMillis();
-    for (EventSteps steps : outputs.getEventSteps()) {
-      steps
-          .getOutput()
-          .findStateLog()
-          .ifPresent(log -> log.addRestart(steps.getOutput().getWindowEnd(endMillis - 1)));
+    if (entryVersion <= 9) {
+      outputs.getEventSteps().forEach(steps -> restartState(steps.getOutput(), endMillis));
+      return;
     }
+    // All views take the same time, so the sides of a join agree. No step after it has begun.
+    long restartMillis =
+        outputs.getEventSteps().stream()
+            .mapToLong(steps -> steps.getSealedMillis() + 1)
+            .reduce(endMillis, Math::max);
+    for (OutputProgress output : outputs.views.values()) {
+      if (!output.isByArrivalTime()) {
+        restartState(output, restartMillis);
+      }
+    }
+  }
+
+  private static void restartState(OutputProgress output, long minMillis) {
+    output.findStateLog().ifPresent(log -> log.addRestart(output.getWindowEnd(minMillis - 1)));
   }
 
   /** Returns whether a dropped view with the name of this one had a gap at {@code offset}. */

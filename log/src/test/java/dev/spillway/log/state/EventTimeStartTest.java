@@ -37,7 +37,7 @@ class EventTimeStartTest {
   private static final long EVENT_MILLIS = 900_000;
   private static final long DELAY_MILLIS = 2000;
   private static final Expression TIME = new Expression.Literal(DataType.TIMESTAMP, 0L);
-  private static final TableDefinition TABLE =
+  static final TableDefinition TABLE =
       new TableDefinition(
           TABLE_ID,
           "events",
@@ -145,7 +145,7 @@ class EventTimeStartTest {
             new Catalog(99, List.of(TABLE), List.of(views), List.of())));
   }
 
-  private static ViewDefinition createView(int id, List<Expression> groupKeys) {
+  static ViewDefinition createView(int id, List<Expression> groupKeys) {
     return new ViewDefinition(
         id,
         "view" + id,

@@ -23,6 +23,7 @@ import dev.spillway.log.state.result.ResultStream;
 import dev.spillway.log.state.window.OutputProgress;
 import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.PendingInterval;
+import dev.spillway.log.state.window.WindowSummary;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -320,12 +321,8 @@ class RetentionTest {
             0,
             0,
             0);
-    index.publish(
-        output,
-        1,
-        List.of(List.of(new Command.CommitResult(header, Optional.of(chunk)))),
-        0,
-        (_, _) -> {});
+    var results = List.of(List.of(new Command.CommitResult(header, Optional.of(chunk))));
+    index.publish(output, WindowSummary.create(output, 1, results), results, 0, (_, _) -> {});
     output.advance(1);
     return chunk.chunkId();
   }

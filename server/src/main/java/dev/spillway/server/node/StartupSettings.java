@@ -17,7 +17,15 @@ import org.slf4j.LoggerFactory;
  * Reports a starting node's capacity to the cluster, and warns of {@code cluster.*} settings that
  * differ from the cluster's. Those apply only when the cluster is created.
  */
-final class StartupSettings {
+public final class StartupSettings {
+  /** The number of nodes whose data directories share this node's disk. */
+  public static final String DISK_NODE_COUNT_PROPERTY = "spillway.disk-node-count";
+
+  /**
+   * Results take a fifth of each reported size, so this many nodes can each report a whole disk.
+   */
+  private static final int MAX_NODES_PER_DISK = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(StartupSettings.class);
 
   private final NodeConfig config;
@@ -31,7 +39,12 @@ final class StartupSettings {
   /** Blocks until the sizes have committed, or the node has been drained. */
   void reportCapacity() throws IOException, InterruptedException {
     int nodeId = config.log().nodeId();
-    long diskBytes = Files.getFileStore(config.dataDirectory()).getTotalSpace();
+    int sharingCount =
+        Math.max(MAX_NODES_PER_DISK, Integer.getInteger(DISK_NODE_COUNT_PROPERTY, 1));
+    long diskBytes =
+        Files.getFileStore(config.dataDirectory()).getTotalSpace()
+            * MAX_NODES_PER_DISK
+            / sharingCount;
     access.retryWhileUnavailable(
         () -> access.submit(new Command.SetHeapSize(nodeId, Runtime.getRuntime().maxMemory())));
     access.retryWhileUnavailable(() -> access.submit(new Command.SetDiskSize(nodeId, diskBytes)));

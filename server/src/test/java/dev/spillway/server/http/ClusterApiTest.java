@@ -215,8 +215,8 @@ class ClusterApiTest extends EndpointFixture {
                         .path("properties")
                         .propertyStream()
                         .map(Map.Entry::getKey)
-                        // Only a window that was given up has this member.
-                        .filter(name -> !name.equals("skipped"))
+                        // Only a window that lacks events has these members.
+                        .filter(name -> !name.equals("skipped") && !name.equals("incomplete"))
                         .toList()));
   }
 }

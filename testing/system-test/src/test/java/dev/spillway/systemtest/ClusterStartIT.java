@@ -111,4 +111,33 @@ class ClusterStartIT {
     arguments.addAll(List.of(options));
     return CommandProcess.run(directory, arguments.toArray(String[]::new));
   }
+
+  @Test
+  void nodesOnOneDiskRetainNoMoreThanItHolds() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory).withNodes(6).withOptions("--max-workers", "0").start()) {
+      long limitBytes = cluster.getJson(0, "/v1/retention").path("limit_bytes").asLong();
+
+      assertThat(3 * limitBytes)
+          .isLessThanOrEqualTo(Files.getFileStore(directory).getTotalSpace() * 3 / 5);
+    }
+  }
+
+  @Test
+  void resumesAfterDrainsHaveLeftOnlyTheFirstNode() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.builder(directory).withOptions("--max-workers", "0").start()) {
+      for (String nodeId : List.of("1", "2")) {
+        CommandProcess.Result result =
+            CommandProcess.run(directory, "drain", nodeId, "--url=" + cluster.getHttpUri(0));
+        assertThat(result.exitCode()).as(result.output()).isZero();
+        cluster.getSupervisor().awaitLine("node-" + nodeId + " has left");
+      }
+      cluster.stop();
+
+      cluster.resume();
+
+      assertThat(cluster.getStatus().path("nodes")).hasSize(1);
+    }
+  }
 }

@@ -71,7 +71,7 @@ public final class ManualCluster extends TestCluster {
   }
 
   /** Returns without waiting for readiness. A {@code nodeId} past the seeds joins the cluster. */
-  public void startNode(int nodeId) throws IOException {
+  public void startNode(int nodeId, String... options) throws IOException {
     Map<String, Object> own =
         new TreeMap<>(
             Map.of(
@@ -85,7 +85,7 @@ public final class ManualCluster extends TestCluster {
     if (nodeId < zones.size()) {
       own.put("node.zone", zones.get(nodeId));
     }
-    startProcess(getNode(nodeId), "node", own);
+    startProcess(getNode(nodeId), "node", own, options);
   }
 
   public void startLauncher() throws IOException {
@@ -151,7 +151,8 @@ public final class ManualCluster extends TestCluster {
     return internalHost + ":" + getInternalPort(nodeId);
   }
 
-  private void startProcess(ClusterProcess target, String command, Map<String, Object> own)
+  private void startProcess(
+      ClusterProcess target, String command, Map<String, Object> own, String... options)
       throws IOException {
     Map<String, Object> allSettings = new TreeMap<>(settings);
     allSettings.putAll(own);
@@ -161,6 +162,7 @@ public final class ManualCluster extends TestCluster {
             .mapToObj(this::getInternalAddress)
             .collect(joining(",")));
     List<String> arguments = new ArrayList<>(List.of(command, "--exit-with-parent"));
+    arguments.addAll(List.of(options));
     allSettings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
     ProcessBuilder builder = CommandProcess.INSTALLATION.createProcess(arguments);
     builder.environment().putAll(environment);

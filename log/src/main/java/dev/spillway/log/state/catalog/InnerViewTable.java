@@ -76,14 +76,12 @@ public final class InnerViewTable {
 
   /** Hands over the next windows of an inner view, with the chunks of their {@code results}. */
   public void passToReader(
-      OutputProgress inner, long windowCount, List<List<Command.CommitResult>> results) {
+      OutputProgress inner, WindowSummary summary, List<List<Command.CommitResult>> results) {
     getOutput(inner.findInnerRole().orElseThrow().readerId())
         .findDerivedInput()
         .orElseThrow()
         .addWindows(
-            inner.getId().definitionId(),
-            WindowSummary.create(inner, windowCount, results),
-            results.stream().flatMap(List::stream).toList());
+            inner.getId().definitionId(), summary, results.stream().flatMap(List::stream).toList());
   }
 
   /** Adds the outputs of a new view that is derived, from {@code minMillis} or later. */

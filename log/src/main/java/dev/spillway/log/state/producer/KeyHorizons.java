@@ -31,10 +31,13 @@ final class KeyHorizons {
     minExpiredUseMillis = lastUsedMillis;
   }
 
-  long getHorizonMillis(int tableId, long nowMillis) {
+  /** Up to entry version 9, a key also counts as forgotten once it is {@link #MAX_KEY_AGE} old. */
+  long getHorizonMillis(int tableId, long nowMillis, int entryVersion) {
     long useMillis =
         Math.max(minExpiredUseMillis, expiredUseMillisByTable.getOrDefault(tableId, 0L));
-    return Math.max(useMillis + MAX_CLOCK_SKEW.toMillis(), nowMillis - MAX_KEY_AGE.toMillis());
+    return Math.max(
+        useMillis + MAX_CLOCK_SKEW.toMillis(),
+        entryVersion > 9 ? 0 : nowMillis - MAX_KEY_AGE.toMillis());
   }
 
   void removeDroppedTables(IntPredicate isDefinedTable) {

@@ -77,7 +77,8 @@ final class ProducerTable {
       Optional<AppendResult> refusal =
           isVersion3
               ? reserveInVersion3(isPossiblyExpired && batch.key().sequence() != 0, nowMillis)
-              : findKeyExpiry(batch, nowMillis).or(() -> reserve(batch.tableId(), nowMillis));
+              : findKeyExpiry(batch, nowMillis, entryVersion)
+                  .or(() -> reserve(batch.tableId(), nowMillis));
       if (refusal.isPresent()) {
         return refusal.get();
       }
@@ -119,12 +120,13 @@ final class ProducerTable {
   }
 
   /** Returns the outcome of an unknown idempotency key, if the table may have forgotten it. */
-  private Optional<AppendResult> findKeyExpiry(BatchDescriptor batch, long nowMillis) {
+  private Optional<AppendResult> findKeyExpiry(
+      BatchDescriptor batch, long nowMillis, int entryVersion) {
     long creationMillis = batch.key().creationMillis();
     if (creationMillis == ProducerKey.UNKNOWN_TIME) {
       return Optional.empty();
     }
-    long horizonMillis = horizons.getHorizonMillis(batch.tableId(), nowMillis);
+    long horizonMillis = horizons.getHorizonMillis(batch.tableId(), nowMillis, entryVersion);
     if (creationMillis > horizonMillis) {
       return Optional.empty();
     }

@@ -175,7 +175,7 @@ public final class ResultIndex {
   /** Publishes the next window of {@code output}, or its next empty ones if there is no result. */
   public void publish(
       OutputProgress output,
-      long runWindowCount,
+      WindowSummary summary,
       Collection<List<Command.CommitResult>> results,
       long nowMillis,
       BiConsumer<Integer, PublishedWindows> onPublished) {
@@ -187,7 +187,7 @@ public final class ResultIndex {
     ResultStream stream = getStream(streamId);
     List<PublishedWindows.Part> parts =
         assignOffsets(stream, output.getVersion(output.getNextWindowStart()), results);
-    WindowSummary summary = WindowSummary.create(output, runWindowCount, results);
+    long runWindowCount = summary.windowCount();
     long lengthMillis = output.getWindowMillis() * runWindowCount;
     long windowCount = isLongGap(output, lengthMillis, runWindowCount) ? 1 : runWindowCount;
     PublishedWindows entry =

@@ -17,6 +17,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,12 @@ public final class CollectedLog {
   private long deletedStepMillis;
 
   /** The starts of the first and the last step in a chunk. */
-  record StepRange(long firstMillis, long lastMillis) {}
+  record StepRange(long firstMillis, long lastMillis) {
+    StepRange union(StepRange other) {
+      return new StepRange(
+          Math.min(firstMillis, other.firstMillis), Math.max(lastMillis, other.lastMillis));
+    }
+  }
 
   CollectedLog(OutputProgress output) {
     this.output = output;
@@ -205,6 +211,19 @@ public final class CollectedLog {
   public void cancelCompaction(ChunkTable chunks) {
     findCompaction().ifPresent(cancelled -> cancelled.releaseResults(chunks));
     compaction = null;
+  }
+
+  List<StateSegment> listSegmentsWith(LongPredicate isSelected) {
+    return segments.values().stream()
+        .filter(segment -> segment.streamChunkIds().anyMatch(isSelected::test))
+        .toList();
+  }
+
+  void deleteSegments(List<StateSegment> deleted, ChunkTable chunks) {
+    if (!deleted.isEmpty()) {
+      cancelCompaction(chunks);
+      deleted.forEach(segment -> deleteSegment(segment, chunks));
+    }
   }
 
   private void deleteSegment(StateSegment segment, ChunkTable chunks) {

@@ -9,6 +9,7 @@ import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.CommandCodec;
 import dev.spillway.log.state.input.InputBatch;
 import dev.spillway.log.state.input.InputChunk;
+import dev.spillway.log.state.time.LostHistory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -76,6 +77,9 @@ public final class DerivedInput {
 
   /** The rows before this time belong to an interval that is skipped. */
   private long skippedMillis;
+
+  /** The unpublished steps in this span have only inner windows that were skipped as a run. */
+  private LostHistory.Interval skippedRun = new LostHistory.Interval(0, 0);
 
   /** From this time on, the sides of a join have the same window starts again. */
   private long restartMillis;
@@ -173,15 +177,32 @@ public final class DerivedInput {
     readMillis = summary.getEndMillis();
     if (view.window().isInherited()) {
       inherited.put(startMillis, summary);
-    } else if (summary.isSkipped() && readMillis > skippedMillis) {
-      skippedMillis =
-          effects.skipInput(output, readMillis - 1, Math.max(1, summary.skippedCount()));
+    } else if (summary.isSkipped()) {
+      if (summary.windowCount() > 1) {
+        boolean isContinued = skippedRun.endMillis() > output.getNextWindowStart();
+        skippedRun =
+            new LostHistory.Interval(
+                isContinued ? skippedRun.startMillis() : startMillis, readMillis);
+        skipInput(Math.min(readMillis, output.getWindowEnd(startMillis)), summary, effects);
+      }
+      skipInput(readMillis, summary, effects);
     }
     if (summary.isSkipped() || readMillis <= skippedMillis) {
       effects.releaseChunks(chunks);
     } else if (!chunks.isEmpty()) {
       effects.addSlice(view, readMillis, chunks.stream().map(this::toInputChunk).toList());
     }
+  }
+
+  /** Gives up the interval of the inner window that ends at {@code endMillis}. */
+  private void skipInput(long endMillis, WindowSummary summary, Effects effects) {
+    if (endMillis > skippedMillis) {
+      skippedMillis = effects.skipInput(output, endMillis - 1, Math.max(1, summary.skippedCount()));
+    }
+  }
+
+  boolean isSkipped(long startMillis) {
+    return skippedRun.contains(startMillis);
   }
 
   /**
@@ -277,6 +298,9 @@ public final class DerivedInput {
     nextOffset = reader.readVarLong();
     skippedMillis = reader.readVarLong();
     restartMillis = reader.readVarLong();
+    if (reader.getVersion() > 9) {
+      skippedRun = LostHistory.Interval.readFrom(reader);
+    }
   }
 
   void writeTo(WireWriter writer) {
@@ -285,5 +309,8 @@ public final class DerivedInput {
         (viewId, queue) -> writer.writeVarInt(viewId).writeList(queue, FinishedWindows::writeTo));
     writer.writeList(inherited.values(), WindowSummary::writeTo).writeVarLong(readMillis);
     writer.writeVarLong(nextOffset).writeVarLong(skippedMillis).writeVarLong(restartMillis);
+    if (writer.getVersion() > 9) {
+      skippedRun.writeTo(writer);
+    }
   }
 }

@@ -8,6 +8,8 @@ import dev.spillway.engine.eventtime.StepCounts;
 import dev.spillway.engine.plan.Collector;
 import dev.spillway.engine.plan.KeyGroups;
 import dev.spillway.engine.plan.StepAssignment;
+import dev.spillway.log.state.chunk.ChunkTable;
+import dev.spillway.log.state.time.LostHistory;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -15,9 +17,11 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -269,6 +273,41 @@ public final class EventSteps {
   }
 
   /**
+   * Deletes the segments with a lost chunk, so that nothing refers to it while its steps are open,
+   * and marks all their steps as {@link #skipLostGroups} does.
+   */
+  public void discardLostSegments(LongPredicate isLost, ChunkTable chunks) {
+    for (CollectedLog log : logs) {
+      List<StateSegment> lostSegments = log.listSegmentsWith(isLost);
+      Set<Long> chunkIds =
+          lostSegments.stream().flatMap(StateSegment::streamChunkIds).collect(Collectors.toSet());
+      skipLostGroups(chunkIds::contains);
+      log.deleteSegments(lostSegments, chunks);
+    }
+  }
+
+  /** Returns the span of the steps that {@link #discardLostSegments} would give up. */
+  public Optional<LostHistory.Interval> findLostSpan(LongPredicate isLost) {
+    return logs.stream()
+        .flatMap(
+            log ->
+                log.listSegmentsWith(isLost).stream()
+                    .flatMap(StateSegment::streamChunkIds)
+                    .map(log::getSteps))
+        .reduce(CollectedLog.StepRange::union)
+        .map(
+            steps ->
+                new LostHistory.Interval(
+                    Math.max(steps.firstMillis(), isStarted ? output.getNextWindowStart() : 0),
+                    output.getWindowEnd(steps.lastMillis())));
+  }
+
+  /** Returns whether the step between these times can have had records that were given up. */
+  boolean isLost(long startMillis, long endMillis) {
+    return startMillis < lostEndMillis && endMillis > lostStartMillis;
+  }
+
+  /**
    * The first step reports the lost records. The last one gets an interval, to restart the state.
    */
   private void addLoss(long minMillis, long maxMillis, StepAssignment span, long recordCount) {
@@ -351,7 +390,7 @@ public final class EventSteps {
         List<PendingInterval> intervals = window.streamIntervals().toList();
         intervals.forEach(interval -> interval.setCloseMillis(nowMillis));
         intervals.getFirst().addReleasedRecords(getCounts(window.startMillis()).recordCount());
-        if (window.startMillis() < lostEndMillis && window.endMillis() > lostStartMillis) {
+        if (isLost(window.startMillis(), window.endMillis())) {
           lostIntervals.add(intervals.getFirst());
         }
       }

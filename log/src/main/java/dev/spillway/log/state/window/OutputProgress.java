@@ -137,6 +137,16 @@ public final class OutputProgress {
     return derivedInput == null ? Optional.empty() : derivedInput.findInheritedSummary(startMillis);
   }
 
+  /**
+   * Returns whether the step at {@code startMillis} lies in a span of input that was given up. Only
+   * the first and the last step of such a span have an interval.
+   */
+  public boolean isInputSkipped(long startMillis) {
+    return eventSteps != null
+        ? eventSteps.isLost(startMillis, getWindowEnd(startMillis))
+        : derivedInput != null && derivedInput.isSkipped(startMillis);
+  }
+
   public LostHistory getLostHistory() {
     return lostHistory;
   }

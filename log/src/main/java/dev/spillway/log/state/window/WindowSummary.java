@@ -76,7 +76,7 @@ public record WindowSummary(
   }
 
   /** Its receipt must show that, also if no record is known to be lost. */
-  WindowSummary toSkipped() {
+  public WindowSummary toSkipped() {
     long count = Math.max(1, recordCount);
     return new WindowSummary(
         startMillis, stepMillis, windowCount, count, 0, true, count, windowStarts);

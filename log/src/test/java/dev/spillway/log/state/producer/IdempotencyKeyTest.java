@@ -46,13 +46,31 @@ class IdempotencyKeyTest {
   }
 
   @Test
-  void acceptsAnUnknownUuidOnlyWithinADay() {
+  void level1AcceptsAnUnknownUuidOnlyWithinADay() {
     String old = createUuid(nowMillis - Duration.ofHours(25).toMillis());
 
     assertThat(appendKey(old)).isEqualTo(Status.EXPIRED_KEY);
     assertThat(appendKey('"' + old.toUpperCase(Locale.ROOT) + '"')).isEqualTo(Status.EXPIRED_KEY);
     assertThat(appendKey("order-" + old)).isEqualTo(Status.COMMITTED);
     assertThat(appendKey(createUuid(nowMillis - Duration.ofHours(23).toMillis())))
+        .isEqualTo(Status.COMMITTED);
+  }
+
+  @Test
+  void acceptsAnOldUuidAfterARestoreUnlessTheTableHasForgottenALaterKey() {
+    var sequencer = new SequencerFixture();
+    sequencer.advanceTo(nowMillis);
+    ProducerKey kept = ProducerKey.forIdempotencyKey(createUuid(nowMillis));
+    sequencer.append(kept, 1, 1);
+    sequencer.state.continueAsNewCluster(2, nowMillis);
+
+    sequencer.advanceTo(nowMillis + Duration.ofHours(25).toMillis());
+
+    assertThat(sequencer.append(kept, 1, 1).status()).isEqualTo(Status.DUPLICATE);
+    assertThat(
+            sequencer
+                .append(ProducerKey.forIdempotencyKey(createUuid(nowMillis + 1)), 1, 1)
+                .status())
         .isEqualTo(Status.COMMITTED);
   }
 

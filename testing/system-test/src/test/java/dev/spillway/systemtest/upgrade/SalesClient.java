@@ -34,11 +34,13 @@ record SalesClient(LocalCluster cluster) {
   }
 
   void sendSales(int round) {
-    String format = "{\"id\": %d, \"product_id\": %d, \"sale_time\": \"%s\"}";
     post(
         "sales",
         listIds(round, round + 1)
-            .mapToObj(id -> format.formatted(id, round - 1, START.plusSeconds(60L * round)))
+            .mapToObj(
+                id ->
+                    "{\"id\": %d, \"product_id\": %d, \"sale_time\": \"%s\"}"
+                        .formatted(id, round - 1, START.plusSeconds(60L * round)))
             .collect(Collectors.joining("\n")));
   }
 

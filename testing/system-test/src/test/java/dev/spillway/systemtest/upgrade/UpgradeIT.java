@@ -119,6 +119,11 @@ class UpgradeIT {
 
     assertThat(CommandProcess.run(directory, "restore", "--check", copy + "/node-0").output())
         .contains("logs of 1 of 3 voters");
+    // The remains of an interrupted restore onto two nodes.
+    Files.writeString(
+        Files.createDirectories(directory.resolve("cluster/node-1/chunks")).resolve("result-0"),
+        "x");
+    Files.createFile(directory.resolve("cluster/unfinished-restore"));
     CommandProcess.Result result =
         CommandProcess.run(
             directory,
