@@ -18,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** In a window that starts late, the aggregates read the window_start that the row has. */
 class LateWindowStartIT {
   private static final String TABLE =
-      "CREATE TABLE sales (sold_at TIMESTAMP(3), arrival AS PROCTIME(), WATERMARK FOR sold_at AS sold_at - INTERVAL '1' SECOND)";
+      """
+      CREATE TABLE sales (sold_at TIMESTAMP(3), arrival AS PROCTIME(), WATERMARK FOR sold_at AS sold_at - INTERVAL '1' SECOND)
+      WITH ('scan.watermark.idle-timeout' = '1h')""";
   private static final String VIEW =
       """
       CREATE VIEW %s AS SELECT window_start, MIN(window_start) AS min_start, MAX(window_start) AS max_start
@@ -49,11 +51,14 @@ class LateWindowStartIT {
       cluster.executeSql(
           0,
           VIEW.formatted("by_arrival", "sales", "arrival")
-              + VIEW.formatted("by_event", "sales", "sold_at")
               + VIEW.formatted("derived", COUNTS, "window_time"));
       checkRows(cluster, producer, "by_arrival", 0);
       checkRows(cluster, producer, "derived", 0);
-      cluster.executeSql(0, "CREATE VIEW reader AS SELECT * FROM by_arrival");
+      // The cluster now knows the event time. Otherwise by_event would start a minute from now.
+      cluster.executeSql(
+          0,
+          VIEW.formatted("by_event", "sales", "sold_at")
+              + "CREATE VIEW reader AS SELECT * FROM by_arrival");
       checkRows(cluster, producer, "reader", 0);
       checkRows(cluster, producer, "by_event", 1);
     }
