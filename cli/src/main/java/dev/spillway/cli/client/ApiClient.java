@@ -116,8 +116,9 @@ final class ApiClient implements AutoCloseable {
   }
 
   /**
-   * Returns the body of the first successful response. Retries transport failures, 429 and 503 on
-   * the next node until the timeout, but fails at once if no node has ever accepted a connection.
+   * Returns the body of the first successful response. Retries transport failures, 429, 500 and 503
+   * on the next node until the timeout, but fails at once if no node has ever accepted a
+   * connection.
    */
   InputStream send(String path, HttpRequest.Builder request, Idempotency idempotency)
       throws CommandException, InterruptedException {
@@ -230,7 +231,7 @@ final class ApiClient implements AutoCloseable {
     if (status == 412) {
       return new Failure("another change has committed first", false, 0);
     }
-    if (status != 429 && (status < 502 || status > 504)) {
+    if (status != 429 && status != 500 && (status < 502 || status > 504)) {
       throw new CommandException(EXIT_REJECTED, message);
     }
     return new Failure(message, status != 429, status == 429 ? MAX_BACKOFF_MILLIS : 0);

@@ -1,8 +1,6 @@
 package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.FileDescriptor;
-import java.io.FileOutputStream;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -25,7 +23,7 @@ import picocli.CommandLine.Spec;
     exitCodeList = {
       "0:Success.",
       "1:The cluster rejected the request.",
-      "2:Invalid arguments or unreadable input.",
+      "2:Invalid arguments, unreadable input or unwritable output.",
       "3:No node answered, or the cluster stayed overloaded, until the timeout."
     })
 @SuppressWarnings("NullAway.Init") // picocli injects the fields
@@ -33,17 +31,30 @@ abstract class ClientCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
   @Mixin private ConnectionOptions connectionOptions;
 
+  private final StandardOutput standardOutput = new StandardOutput();
+
   /** UTF-8 in any locale, and not System.out, which would hide a closed pipe. */
-  private final PrintWriter output =
-      new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+  private final PrintWriter output = new PrintWriter(standardOutput, true, StandardCharsets.UTF_8);
 
   abstract void execute(ApiClient client) throws CommandException, InterruptedException;
+
+  /**
+   * Returns whether the output is the command's only effect, so that it fails without it. A change
+   * that has committed must not look failed, because a script would repeat it.
+   */
+  boolean isReadOnly() {
+    return false;
+  }
 
   @Override
   public final Integer call() throws InterruptedException {
     try (ApiClient client = connectionOptions.createClient(this::printDiagnostic)) {
       checkArgumentsDecoded();
       execute(client);
+      if (isReadOnly()) {
+        output.flush();
+        standardOutput.checkWritten();
+      }
       return 0;
     } catch (CommandException e) {
       printDiagnostic("error: " + e.getMessage());

@@ -9,7 +9,6 @@ import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -17,12 +16,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches events into requests. Each of a few threads is one producer with one request in flight,
- * and takes whatever has accumulated when it becomes idle: a lone event leaves at once, and a large
- * file leaves in full requests.
+ * Batches events into requests, and sends each after the previous one has committed: a request that
+ * overtook another would move a watermark past its events, or be overwritten in a keyed table. The
+ * producer thread takes whatever has accumulated when it becomes idle, so a lone event leaves at
+ * once, and a large file leaves in full requests.
  */
 final class EventSender {
-  private static final int PRODUCER_COUNT = 4;
   private static final int TARGET_REQUEST_BYTES = 1 << 20;
   private static final int ZSTD_LEVEL = 1;
 
@@ -55,7 +54,7 @@ final class EventSender {
 
   private final ApiClient client;
   private final String path;
-  private final List<Thread> producers = new ArrayList<>();
+  private final Thread producer;
   private final AtomicLong acknowledgedCount = new AtomicLong();
 
   // Guarded by this.
@@ -65,23 +64,16 @@ final class EventSender {
   private @Nullable CommandException failure;
 
   EventSender(ApiClient client, String table) {
-    this(client, table, false);
-  }
-
-  /** With {@code isOrdered}, a request is sent only after the previous one has committed. */
-  EventSender(ApiClient client, String table, boolean isOrdered) {
     this.client = client;
     this.path = "/v1/tables/" + ApiClient.encodeComponent(table) + "/events";
-    for (int i = 0; i < (isOrdered ? 1 : PRODUCER_COUNT); i++) {
-      producers.add(Thread.ofPlatform().daemon().name("producer-" + i).start(this::runProducer));
-    }
+    producer = Thread.ofPlatform().daemon().name("producer").start(this::runProducer);
   }
 
   long getAcknowledgedCount() {
     return acknowledgedCount.get();
   }
 
-  /** Blocks while a full request is waiting for an idle producer. */
+  /** Blocks while a full request is waiting for the producer. */
   synchronized void add(ByteBuffer event) throws CommandException, InterruptedException {
     while (failure == null && pendingLines.size() >= TARGET_REQUEST_BYTES) {
       wait();
@@ -102,9 +94,7 @@ final class EventSender {
       isFinished = true;
       notifyAll();
     }
-    for (Thread producer : producers) {
-      producer.join();
-    }
+    producer.join();
     throwIfFailed();
   }
 
@@ -136,17 +126,15 @@ final class EventSender {
   }
 
   private synchronized void recordFailure(CommandException cause) {
-    if (failure == null) {
-      failure = cause;
-    }
+    failure = cause;
     notifyAll();
   }
 
   private synchronized @Nullable Batch takeBatch() throws InterruptedException {
-    while (failure == null && pendingCount == 0 && !isFinished) {
+    while (pendingCount == 0 && !isFinished) {
       wait();
     }
-    if (failure != null || pendingCount == 0) {
+    if (pendingCount == 0) {
       return null;
     }
     Batch batch = new Batch(pendingLines.toByteArray(), pendingCount);

@@ -28,6 +28,11 @@ public final class ExplainCommand extends ClientCommand {
   private @Nullable Path file;
 
   @Override
+  boolean isReadOnly() {
+    return true;
+  }
+
+  @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     if (file != null && viewOrSql != null) {
       throw new CommandException(

@@ -1,6 +1,5 @@
 package dev.spillway.cli.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.spillway.engine.json.JsonCursor;
 import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.server.http.ingest.EventReader;
@@ -67,10 +66,10 @@ public final class ProduceCommand extends ClientCommand {
         throw InputFiles.createReadFailure(file, new NoSuchFileException(file.toString()));
       }
     }
-    JsonNode definition = client.getJson("/v1/tables/" + ApiClient.encodeComponent(table));
+    // Fails for an unknown table or a missing right before any input is read.
+    var _ = client.getJson("/v1/tables/" + ApiClient.encodeComponent(table));
     long startNanos = System.nanoTime();
-    // In a keyed table, a later line must replace an earlier one.
-    EventSender sender = new EventSender(client, table, !definition.path("primary_key").isEmpty());
+    EventSender sender = new EventSender(client, table);
     try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
       var _ = timer.scheduleAtFixedRate(() -> printProgress(sender), 1, 1, TimeUnit.SECONDS);
       sendFiles(sender);

@@ -37,6 +37,11 @@ public final class RowCommand extends ClientCommand {
   private boolean isDeletion;
 
   @Override
+  boolean isReadOnly() {
+    return !isDeletion;
+  }
+
+  @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     String path =
         key.entrySet().stream()

@@ -14,6 +14,11 @@ public final class StatusCommand extends ClientCommand {
   private boolean printJson;
 
   @Override
+  boolean isReadOnly() {
+    return true;
+  }
+
+  @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     JsonNode status = client.getJson("/v1/status");
     if (printJson) {

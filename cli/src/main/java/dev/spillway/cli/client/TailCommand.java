@@ -84,6 +84,11 @@ public final class TailCommand extends ClientCommand {
   }
 
   @Override
+  boolean isReadOnly() {
+    return true;
+  }
+
+  @Override
   void execute(ApiClient client) throws CommandException, InterruptedException {
     String path = buildPath();
     while (!isFinished()) {
@@ -143,7 +148,6 @@ public final class TailCommand extends ClientCommand {
     return "/v1/views/" + ApiClient.encodeComponent(view) + "/stream" + query;
   }
 
-  /** An output error means that the reader of a pipe has exited, as with {@code | head}. */
   private boolean isFinished() {
     return windowCount >= maxWindowCount || getOutput().checkError();
   }

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +44,7 @@ class EventSenderTest {
             exchange.sendResponseHeaders(appendEvents(exchange), -1);
           }
         });
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     URI node = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     client =
@@ -83,7 +86,7 @@ class EventSenderTest {
             .mapToObj(id -> id % 2 == 0 ? "{\"id\":" + id + "}" : "x" + id)
             .toList();
     EventSender sender = new EventSender(client, "events");
-    // The producers take nothing until all events are pending.
+    // The producer takes nothing until all events are pending.
     synchronized (sender) {
       for (String event : events) {
         sender.add(ByteBuffer.wrap(event.getBytes(UTF_8)));
@@ -93,6 +96,35 @@ class EventSenderTest {
 
     assertThat(storedEvents).isEqualTo(events);
     assertThat(sender.getAcknowledgedCount()).isEqualTo(events.size());
+  }
+
+  @Test
+  void sendsNoRequestWhileAnEarlierOneIsInFlight() throws Exception {
+    CountDownLatch isReceived = new CountDownLatch(1);
+    CountDownLatch isOvertaken = new CountDownLatch(1);
+    server.createContext(
+        "/v1/tables/delayed",
+        exchange -> {
+          try (exchange) {
+            boolean isFirst = isReceived.getCount() > 0;
+            isReceived.countDown();
+            if (isFirst) {
+              var _ = isOvertaken.await(1, TimeUnit.SECONDS);
+            }
+            exchange.sendResponseHeaders(appendEvents(exchange), -1);
+            isOvertaken.countDown();
+          } catch (InterruptedException e) {
+            throw new IOException(e);
+          }
+        });
+    EventSender sender = new EventSender(client, "delayed");
+
+    sender.add(ByteBuffer.wrap("{\"id\":1}".getBytes(UTF_8)));
+    isReceived.await();
+    sender.add(ByteBuffer.wrap("{\"id\":2}".getBytes(UTF_8)));
+    sender.finish();
+
+    assertThat(storedEvents).containsExactly("{\"id\":1}", "{\"id\":2}");
   }
 
   @Test

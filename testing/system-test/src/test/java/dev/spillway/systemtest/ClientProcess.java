@@ -20,7 +20,7 @@ public final class ClientProcess implements AutoCloseable {
   private final Path outputFile;
   private final Path errorFile;
 
-  private ClientProcess(Path directory, ProcessBuilder builder) throws IOException {
+  public ClientProcess(Path directory, ProcessBuilder builder) throws IOException {
     outputFile = Files.createTempFile(directory, "stdout", ".txt");
     errorFile = Files.createTempFile(directory, "stderr", ".txt");
     process = builder.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();

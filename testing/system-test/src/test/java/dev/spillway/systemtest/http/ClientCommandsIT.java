@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.spillway.systemtest.ClientProcess;
 import dev.spillway.systemtest.ClientProcess.Result;
+import dev.spillway.systemtest.CommandProcess;
 import dev.spillway.systemtest.LocalCluster;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.zip.GZIPOutputStream;
@@ -146,6 +148,24 @@ class ClientCommandsIT {
       // letter.
       produce.writeInput("\0".repeat(5) + Orders.formatEvent("rotated", 1));
       assertThat(produce.awaitResult().output()).startsWith("2 events acknowledged");
+    }
+  }
+
+  @Test
+  void fullDiskFailsACommandButAClosedPipeDoesNot() throws IOException {
+    assertFailure(runShell("\"$0\" tail totals --whole-windows > /dev/full"), 2, "standard output");
+    assertFailure(runShell("\"$0\" status > /dev/full"), 2, "standard output");
+    assertThat(runShell("\"$0\" tail totals --whole-windows | head -1").exitCode()).isZero();
+  }
+
+  /** In {@code script}, {@code $0} is the command. */
+  private static Result runShell(String script) throws IOException {
+    ProcessBuilder builder = CommandProcess.INSTALLATION.createProcess(List.of());
+    builder.environment().put("SPILLWAY_URL", cluster.getHttpUri(0).toString());
+    builder.environment().put("SPILLWAY_TOKEN", TOKEN);
+    builder.command("bash", "-o", "pipefail", "-c", script, builder.command().getFirst());
+    try (ClientProcess process = new ClientProcess(directory, builder)) {
+      return process.awaitResult();
     }
   }
 
