@@ -1,5 +1,8 @@
 package dev.spillway.log.state;
 
+import dev.spillway.engine.plan.Expression;
+import dev.spillway.engine.plan.Lookup;
+import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.ResultHeader;
@@ -13,6 +16,7 @@ import dev.spillway.log.state.window.PendingWindow;
 import dev.spillway.log.state.window.Slice;
 import dev.spillway.log.state.window.StepWindow;
 import dev.spillway.log.state.window.ViewWindow;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
@@ -98,9 +102,36 @@ final class IntervalCommitter {
         ((DeadLetterWindow)
                 output.getOrCreateWindow(
                     isDerived ? nowMillis : interval.endMillis() - 1, outputs.getKeyGroups()))
-            .addViewDeadLetters(moved);
+            .addViewDeadLetters(
+                moved,
+                slices.getCommittedLevel() > 1 ? listSourceTableNames(window.view()) : List.of());
       }
     }
+  }
+
+  /**
+   * Returns the tables whose values the dead letters of {@code view} can contain. A failure after
+   * its own aggregate is a result row instead.
+   */
+  private List<String> listSourceTableNames(ViewDefinition view) {
+    List<Expression> expressions = new ArrayList<>();
+    for (ViewDefinition member : view.listMembers()) {
+      expressions.addAll(member.listRecordExpressions());
+      if (member.id() != view.id()) {
+        expressions.addAll(member.listGroupExpressions());
+      }
+    }
+    return Stream.concat(
+            view.listScans().stream().map(scan -> getTableName(scan.tableId())),
+            Lookup.collect(expressions).stream().map(Lookup::tableName))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the empty name for a dropped table, which only an unlimited right matches. */
+  private String getTableName(int tableId) {
+    OutputProgress deadLetters = outputs.deadLetters.get(tableId);
+    return deadLetters == null ? "" : deadLetters.getName();
   }
 
   /**

@@ -56,6 +56,10 @@ final class SliceTable {
     this.featureLevels = featureLevels;
   }
 
+  int getCommittedLevel() {
+    return featureLevels.getCommittedLevel();
+  }
+
   Collection<Slice> getSlices() {
     return Collections.unmodifiableCollection(slices);
   }

@@ -112,7 +112,8 @@ final class WindowMigration {
     ResultHeader header =
         new ResultHeader(window.getId(), 0, 0, true, rows.rowCount(), 0, rows.recordCount(), 0, 0);
     ((DeadLetterWindow) window)
-        .addViewDeadLetters(List.of(new Command.CommitResult(header, Optional.of(rows.chunk()))));
+        .addViewDeadLetters(
+            List.of(new Command.CommitResult(header, Optional.of(rows.chunk()))), List.of());
     chunks.add(rows.chunk(), 1);
     return true;
   }

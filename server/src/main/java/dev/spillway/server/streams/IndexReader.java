@@ -81,8 +81,9 @@ final class IndexReader {
               List<PublishedWindows> entries =
                   reads.stream()
                       .flatMap(read -> read.resultNow().entries().stream())
+                      .flatMap(entry -> entry.selectReadable(isReadable))
+                      .filter(entry -> entry.getEndOffset(isReceipts, partition) > offset)
                       .filter(entry -> entry.getBaseOffset(isReceipts, partition) < endOffset)
-                      .filter(entry -> isReadable.test(entry.outputName()))
                       .sorted(
                           Comparator.comparingLong(
                               entry -> entry.getBaseOffset(isReceipts, partition)))

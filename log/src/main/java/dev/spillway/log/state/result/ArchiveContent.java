@@ -53,8 +53,7 @@ public record ArchiveContent(
   public ByteBuffer encode() {
     int contentBytes = contentByChunkId.values().stream().mapToInt(ByteBuffer::remaining).sum();
     int indexBytes = 64 * (entries.size() + contentByChunkId.size());
-    // Only feature level 2 publishes a lost span, and nothing else needs its format.
-    int level = entries.stream().anyMatch(entry -> entry.lostSpan().isPresent()) ? 2 : 1;
+    int level = entries.stream().anyMatch(PublishedWindows::needsLevel2) ? 2 : 1;
     int version = Format.RESULT_ARCHIVE.getVersion(level);
     WireWriter writer = new WireWriter(contentBytes + indexBytes).writeByte(version);
     writer.setVersion(version + ENTRY_VERSION_OFFSET);

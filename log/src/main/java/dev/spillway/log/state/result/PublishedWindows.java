@@ -2,10 +2,13 @@ package dev.spillway.log.state.result;
 
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
+import dev.spillway.engine.plan.OutputId;
 import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.window.WindowStarts;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One published window of an output, or a run of consecutive windows that had no input.
@@ -33,18 +36,35 @@ public record PublishedWindows(
     Optional<WindowStarts> windowStarts,
     Optional<LostHistory.Interval> lostSpan) {
 
-  /** Consecutive rows of one partition. The offsets that the chunk stores count from 0. */
-  public record Chunk(long baseOffset, int rowCount, long chunkId) {
+  /**
+   * Consecutive rows of one partition. The offsets that the chunk stores count from 0.
+   *
+   * @param joinedTableNames for dead letters, the other tables whose values they can contain
+   */
+  public record Chunk(long baseOffset, int rowCount, long chunkId, List<String> joinedTableNames) {
+    public Chunk(long baseOffset, int rowCount, long chunkId) {
+      this(baseOffset, rowCount, chunkId, List.of());
+    }
+
     public long getEndOffset() {
       return baseOffset + rowCount;
     }
 
     private static Chunk readFrom(WireReader reader) {
-      return new Chunk(reader.readVarLong(), reader.readVarInt(), reader.readVarLong());
+      return new Chunk(
+          reader.readVarLong(),
+          reader.readVarInt(),
+          reader.readVarLong(),
+          reader.getVersion() > 9
+              ? List.copyOf(reader.readList(WireReader::readString))
+              : List.of());
     }
 
     private void writeTo(WireWriter writer) {
       writer.writeVarLong(baseOffset).writeVarInt(rowCount).writeVarLong(chunkId);
+      if (writer.getVersion() > 9) {
+        writer.writeList(joinedTableNames, (name, output) -> output.writeString(name));
+      }
     }
   }
 
@@ -100,6 +120,49 @@ public record PublishedWindows(
   /** The counterpart of {@link #getBaseOffset}. */
   public long getEndOffset(boolean isReceipts, int partition) {
     return isReceipts ? receiptOffset + windowCount : parts.get(partition).getEndOffset();
+  }
+
+  /** Returns whether only the formats of feature level 2 can hold it. */
+  boolean needsLevel2() {
+    return lostSpan.isPresent() || hasJoinedTables();
+  }
+
+  private boolean hasJoinedTables() {
+    return OutputId.isDeadLetters(outputId)
+        && listChunks().stream().anyMatch(chunk -> !chunk.joinedTableNames().isEmpty());
+  }
+
+  /**
+   * Returns what a reader may see whose views and tables meet {@code isReadable}: nothing, this
+   * entry, or one entry for each of its readable chunks. Those have the counts of the whole.
+   */
+  public Stream<PublishedWindows> selectReadable(Predicate<String> isReadable) {
+    if (!isReadable.test(outputName)) {
+      return Stream.empty();
+    }
+    if (!hasJoinedTables()) {
+      return Stream.of(this);
+    }
+    return listChunks().stream()
+        .filter(chunk -> chunk.joinedTableNames().stream().allMatch(isReadable))
+        .map(chunk -> withParts(List.of(new Part(chunk.baseOffset(), List.of(chunk)))));
+  }
+
+  private PublishedWindows withParts(List<Part> otherParts) {
+    return new PublishedWindows(
+        outputId,
+        outputName,
+        startMillis,
+        windowMillis,
+        windowCount,
+        acknowledgedCount,
+        deadLetterCount,
+        otherParts,
+        receiptOffset,
+        publishedMillis,
+        skippedCount,
+        windowStarts,
+        lostSpan);
   }
 
   /** Returns whether this and {@code next}, of the same view, are one run without input. */

@@ -12,6 +12,7 @@ import dev.spillway.log.state.membership.Membership;
 import dev.spillway.log.state.migration.Version3Retention;
 import dev.spillway.log.state.time.LostHistory;
 import dev.spillway.log.state.time.TimeGaps;
+import dev.spillway.log.state.window.DeadLetterWindow;
 import dev.spillway.log.state.window.OutputProgress;
 import dev.spillway.log.state.window.OutputVersion;
 import dev.spillway.log.state.window.WindowSummary;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -185,8 +187,7 @@ public final class ResultIndex {
     }
     int streamId = isView ? output.getId().definitionId() : DEAD_LETTERS;
     ResultStream stream = getStream(streamId);
-    List<PublishedWindows.Part> parts =
-        assignOffsets(stream, output.getVersion(output.getNextWindowStart()), results);
+    List<PublishedWindows.Part> parts = assignOffsets(stream, output, results);
     long runWindowCount = summary.windowCount();
     long lengthMillis = output.getWindowMillis() * runWindowCount;
     long windowCount = isLongGap(output, lengthMillis, runWindowCount) ? 1 : runWindowCount;
@@ -224,10 +225,16 @@ public final class ResultIndex {
 
   /**
    * Returns the part of each partition. A result group lies in one partition, as {@link KeyGroups}
-   * describes, unless {@code version} has split its rows by the keys of an earlier one.
+   * describes, unless the version has split its rows by the keys of an earlier one.
    */
   private static List<PublishedWindows.Part> assignOffsets(
-      ResultStream stream, OutputVersion version, Collection<List<Command.CommitResult>> results) {
+      ResultStream stream, OutputProgress output, Collection<List<Command.CommitResult>> results) {
+    OutputVersion version = output.getVersion(output.getNextWindowStart());
+    LongFunction<List<String>> getJoinedTables =
+        output.getPendingWindows().get(output.getNextWindowStart())
+                instanceof DeadLetterWindow window
+            ? window::getJoinedTableNames
+            : _ -> List.of();
     int partitionCount = stream.getPartitionCount();
     ToIntFunction<ResultHeader> getIndex =
         version.partitionKeys().isEmpty() ? ResultHeader::group : ResultHeader::partition;
@@ -240,13 +247,20 @@ public final class ResultIndex {
     List<PublishedWindows.Part> parts = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
       parts.add(
-          assignOffsets(stream, partition, chunksByPartition.getOrDefault(partition, List.of())));
+          assignOffsets(
+              stream,
+              partition,
+              chunksByPartition.getOrDefault(partition, List.of()),
+              getJoinedTables));
     }
     return List.copyOf(parts);
   }
 
   private static PublishedWindows.Part assignOffsets(
-      ResultStream stream, int partition, List<Command.CommitResult> commands) {
+      ResultStream stream,
+      int partition,
+      List<Command.CommitResult> commands,
+      LongFunction<List<String>> getJoinedTables) {
     long baseOffset = stream.getEndOffset(partition);
     List<PublishedWindows.Chunk> chunks = new ArrayList<>();
     for (Command.CommitResult command : commands) {
@@ -257,7 +271,10 @@ public final class ResultIndex {
               chunk ->
                   chunks.add(
                       new PublishedWindows.Chunk(
-                          stream.assignOffsets(partition, rowCount), rowCount, chunk.chunkId())));
+                          stream.assignOffsets(partition, rowCount),
+                          rowCount,
+                          chunk.chunkId(),
+                          getJoinedTables.apply(chunk.chunkId()))));
     }
     return new PublishedWindows.Part(baseOffset, List.copyOf(chunks));
   }

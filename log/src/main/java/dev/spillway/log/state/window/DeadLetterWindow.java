@@ -10,6 +10,8 @@ import dev.spillway.log.state.command.CommandCodec;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** One second of a table's dead letters, and those of its views in the same second. */
@@ -18,6 +20,7 @@ public final class DeadLetterWindow extends PendingWindow {
 
   private final String tableName;
   private final List<Command.CommitResult> viewDeadLetters = new ArrayList<>();
+  private final Map<Long, List<String>> joinedTableNamesByChunkId = new TreeMap<>();
 
   DeadLetterWindow(int tableId, String tableName, long startMillis, KeyGroups keyGroups) {
     super(
@@ -45,8 +48,20 @@ public final class DeadLetterWindow extends PendingWindow {
         && getSlices().stream().noneMatch(Slice::awaitsViewDeadLetters);
   }
 
-  public void addViewDeadLetters(List<Command.CommitResult> chunks) {
+  /** The rows can contain values of {@code sourceTableNames}, which may include its own table. */
+  public void addViewDeadLetters(List<Command.CommitResult> chunks, List<String> sourceTableNames) {
     viewDeadLetters.addAll(chunks);
+    List<String> names = sourceTableNames.stream().filter(name -> !name.equals(tableName)).toList();
+    if (!names.isEmpty()) {
+      chunks.stream()
+          .flatMap(result -> result.chunk().stream())
+          .forEach(chunk -> joinedTableNamesByChunkId.put(chunk.chunkId(), names));
+    }
+  }
+
+  /** Returns the other tables whose values the rows of a chunk can contain. */
+  public List<String> getJoinedTableNames(long chunkId) {
+    return joinedTableNamesByChunkId.getOrDefault(chunkId, List.of());
   }
 
   @Override
@@ -75,11 +90,22 @@ public final class DeadLetterWindow extends PendingWindow {
   void writeProgress(WireWriter writer) {
     super.writeProgress(writer);
     writer.writeList(viewDeadLetters, CommandCodec::write);
+    if (writer.getVersion() > 9) {
+      writer.writeVarInt(joinedTableNamesByChunkId.size());
+      joinedTableNamesByChunkId.forEach(
+          (chunkId, names) ->
+              writer
+                  .writeVarLong(chunkId)
+                  .writeList(names, (name, output) -> output.writeString(name)));
+    }
   }
 
   @Override
   void readProgress(WireReader reader) {
     super.readProgress(reader);
     viewDeadLetters.addAll(readChunks(reader));
+    for (int count = reader.getVersion() > 9 ? reader.readCount() : 0; count > 0; count--) {
+      joinedTableNamesByChunkId.put(reader.readVarLong(), reader.readList(WireReader::readString));
+    }
   }
 }
