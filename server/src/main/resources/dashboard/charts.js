@@ -1,5 +1,5 @@
 import { createElement, updateText } from "./dom.js";
-import { formatCompact, formatDecimal, formatTime } from "./format.js";
+import { formatCompact, formatDecimal, formatTime, formatTimeOfDay } from "./format.js";
 import uPlot from "./uplot.js";
 
 /** @import { Sample } from "./api.js" */
@@ -125,7 +125,7 @@ function createPlotOptions(color, minAxisValue, formatTick) {
         size: 24,
         space: 58,
         grid: { show: false },
-        values: (_plot, seconds) => seconds.map((second) => formatTime(second * 1000)),
+        values: (_plot, seconds) => seconds.map((second) => formatTimeOfDay(second * 1000)),
       },
       {
         ...axis,

@@ -1,6 +1,6 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { createElement, createPlaceholder, updateChildren, updateText } from "./dom.js";
-import { formatCount, formatTime, formatValue } from "./format.js";
+import { formatCount, formatMessage, formatTime, formatValue } from "./format.js";
 
 /** @import { Row } from "./api.js" */
 
@@ -48,7 +48,7 @@ function createEntry(row) {
   const summary = createElement("summary", "",
     createElement("span", "muted", formatTime(String(row.arrival_time))),
     createElement("span", "muted", formatValue(row.view ?? row.table)),
-    formatValue(row.reason));
+    formatMessage(row.reason));
   const caption = `Table ${row.table}, partition ${row.partition}, offset ${row.offset}`
     + ` · ${row.payload_truncated ? "the start of " : ""}${formatCount(String(row.payload_length), "byte")}`
     + (row.payload_encoding === "base64" ? " · shown in base64, since it is not UTF-8" : "")

@@ -36,6 +36,20 @@ export function updateChildren(parent, ...children) {
   });
 }
 
+/**
+ * Like replaceChildren, but leaves the children that stay in the document, so that they keep the focus.
+ * @param {Element} parent
+ * @param {Element[]} children
+ */
+export function arrangeChildren(parent, children) {
+  [...parent.children].filter((child) => !children.includes(child)).forEach((child) => child.remove());
+  children.forEach((child, index) => {
+    if (parent.children[index] !== child) {
+      parent.insertBefore(child, parent.children[index] ?? null);
+    }
+  });
+}
+
 /** @param {HTMLElement} source @param {HTMLElement} target */
 function copyAttributes(source, target) {
   target.getAttributeNames().filter((name) => !source.hasAttribute(name)).forEach((name) => target.removeAttribute(name));

@@ -1,6 +1,7 @@
 /** @import { ResultWindow, View } from "./api.js" */
 
 const MAX_SCALE = 38;
+const DATE_FORMAT = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium" });
 const COMPACT_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 const SCIENTIFIC_FORMAT = new Intl.NumberFormat("en", { notation: "scientific", maximumSignificantDigits: 2 });
 /** The compact notation ends with trillions. */
@@ -18,8 +19,14 @@ export function formatDecimal(value) {
 }
 
 /** @param {string | number} time an ISO-8601 timestamp or epoch milliseconds */
-export function formatTime(time) {
+export function formatTimeOfDay(time) {
   return new Date(time).toLocaleTimeString("en-GB");
+}
+
+/** Adds the date unless it is today. @param {string | number} time as for formatTimeOfDay */
+export function formatTime(time) {
+  const date = DATE_FORMAT.format(new Date(time));
+  return (date === DATE_FORMAT.format() ? "" : `${date} `) + formatTimeOfDay(time);
 }
 
 /** Adds milliseconds unless both bounds of the window are whole seconds. @param {ResultWindow} result */
@@ -27,6 +34,14 @@ export function formatWindowEnd(result) {
   const end = new Date(result.window_end);
   const hasFraction = end.getMilliseconds() !== 0 || new Date(result.window_start).getMilliseconds() !== 0;
   return formatTime(result.window_end) + (hasFraction ? `.${String(end.getMilliseconds()).padStart(3, "0")}` : "");
+}
+
+/** Returns the mark of a window that lacks events, or "". @param {ResultWindow} result */
+export function getWindowMark(result) {
+  if (result.skipped) {
+    return "skipped";
+  }
+  return result.incomplete ? "incomplete" : "";
 }
 
 /** Orders the texts of two numbers exactly. @param {string} first @param {string} second */
@@ -98,8 +113,10 @@ export function parseCell(text) {
 
 /** @param {unknown} value */
 export function formatValue(value) {
-  if (value === null || value === undefined) {
-    return "NULL";
-  }
-  return typeof value === "object" ? JSON.stringify(value) : String(value);
+  return String(value ?? "NULL");
+}
+
+/** Escapes the characters that would reverse the text after them. @param {unknown} message */
+export function formatMessage(message) {
+  return formatValue(message).replace(/\p{Bidi_Control}/gu, (control) => `\\u${control.charCodeAt(0).toString(16).padStart(4, "0")}`);
 }

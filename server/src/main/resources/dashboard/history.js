@@ -1,7 +1,7 @@
 import { describeError, fetchExactJson } from "./api.js";
 import { Chart } from "./charts.js";
 import { createElement, createTable, fitTable, updateChildren, updateText } from "./dom.js";
-import { compareNumbers, describeWindows, formatCell, formatCount, formatTime, formatWindowEnd } from "./format.js";
+import { compareNumbers, describeWindows, formatCell, formatCount, formatTime, formatWindowEnd, getWindowMark } from "./format.js";
 import { createKeyFilter, createRowCells, isMeasure, listColumns } from "./rows.js";
 
 /** @import { ResultWindow, View } from "./api.js" */
@@ -13,6 +13,7 @@ const MAX_PAGE_MILLIS = 10_000;
 const MIN_PAGE_MILLIS = 1000;
 const MAX_PAGE_LOAD_MILLIS = 1000;
 const MAX_OVERDUE_MILLIS = 4000;
+const PAGE_ROW_DEPTH = 5;
 
 /** The last five minutes of one key in a view's present definition: a chart for each aggregate, and the rows. */
 export class KeyHistory {
@@ -73,7 +74,7 @@ export class KeyHistory {
     this.#renderFailure(reason);
   }
 
-  /** Loads the new windows, and missing older ones until the next call. @param {number} nowMillis */
+  /** Loads the new windows, and missing older ones until the next call. @param {number} nowMillis by the view's clock */
   async refresh(nowMillis) {
     this.#nowMillis = nowMillis;
     if (this.#isLoading) {
@@ -81,7 +82,7 @@ export class KeyHistory {
       return;
     }
     this.#isLoading = true;
-    if (nowMillis - this.#endMillis > HISTORY_MILLIS) {
+    if (Math.abs(nowMillis - this.#endMillis) > HISTORY_MILLIS) {
       this.#startMillis = this.#endMillis = nowMillis - this.view.window_ms - MIN_PAGE_MILLIS;
     }
     try {
@@ -114,7 +115,7 @@ export class KeyHistory {
     const path = `v1/views/${encodeURIComponent(this.view.name)}/windows?from=${fromMillis}&to=${toMillis}`;
     const startMillis = performance.now();
     /** @type {{windows: ResultWindow[], published_to: string}} */
-    const page = await fetchExactJson(`${path}&${createKeyFilter(this.view, this.key)}`).finally(() => {
+    const page = await fetchExactJson(`${path}&${createKeyFilter(this.view, this.key)}`, PAGE_ROW_DEPTH).finally(() => {
       this.#pageMillis = performance.now() - startMillis > MAX_PAGE_LOAD_MILLIS
         ? Math.max(MIN_PAGE_MILLIS, Math.floor(this.#pageMillis / 2))
         : Math.min(MAX_PAGE_MILLIS, 2 * this.#pageMillis);
@@ -149,18 +150,20 @@ export class KeyHistory {
       chart.render([{ millis: fromMillis, value: null }, ...points], findMaximum(points.map((point) => point.text)));
     });
     const rows = entries.toReversed()
-      .flatMap(([, result]) => result.rows.map((row) => ({ ...row, window_end: formatWindowEnd(result) })));
+      .flatMap(([, result]) => result.rows.map((row) => ({ ...row, window_end: `${formatWindowEnd(result)} ${getWindowMark(result)}`.trim() })));
     updateChildren(this.#body, createTable(
       this.#columns.map((column) => createElement("th", isMeasure(this.view, column) ? "numeric" : "", column.name)),
       rows.flatMap((row) => createRowCells(this.view, this.#columns, row)),
     ));
     fitTable(this.#body);
     const isOutdated = this.#nowMillis - this.#endMillis > this.view.window_ms + MAX_OVERDUE_MILLIS;
-    this.#caption.classList.toggle("error", isOutdated);
+    const marks = entries.map(([, result]) => getWindowMark(result)).filter(Boolean);
+    this.#caption.classList.toggle("error", isOutdated || marks.length > 0);
     // An overlapping window starts long before the step that it adds.
     const startMillis = entries.length === 0 ? fromMillis : entries[0][0] - this.view.window_ms;
     updateText(this.#caption, `${isOutdated ? "Not current: " : ""}${formatCount(rows.length, "row")}`
       + ` from ${formatTime(startMillis)} to ${formatTime(this.#endMillis)}`
+      + [...new Set(marks)].map((mark) => ` · ${formatCount(marks.filter((other) => other === mark).length, `${mark} window`)}`).join("")
       + (entries.length < loaded.length
         ? ` · without the windows before ${formatTime(this.view.effective_time)}, which have an earlier definition` : "")
       + (this.#startMillis > fromMillis ? " · loading older windows…" : ""));

@@ -11,7 +11,7 @@ import { renderPlan } from "./plan.js";
 import { addSessionListeners } from "./session.js";
 import { ViewGrid } from "./views.js";
 
-/** @import { Catalog, GroupLag, Sample, Status, View } from "./api.js" */
+/** @import { Catalog, GroupLag, Sample, Status, TableStatus, View } from "./api.js" */
 /** @import { Key } from "./rows.js" */
 
 const POLL_INTERVAL_MILLIS = 1000;
@@ -39,6 +39,8 @@ const deadLetters = new DeadLetterList(getElement("dead-letters"), getElement("d
 
 /** @type {View[]} */
 let views = [];
+/** @type {TableStatus[]} */
+let tables = [];
 /** @type {GroupLag[]} */
 let groupLags = [];
 /** @type {KeyHistory | null} */
@@ -49,13 +51,19 @@ let historyOpener = null;
 let activitySamples = [];
 let clusterTimeMillis = 0;
 
+/** Returns the time by which the view's windows have closed: for one by event time, its table's watermark. @param {View} view */
+function getClockMillis(view) {
+  const watermark = view.window_time === "event" && tables.find(({ name }) => name === view.table)?.watermark;
+  return watermark ? Date.parse(watermark) : clusterTimeMillis;
+}
+
 /** @param {View} view @param {Key} key */
 function openHistory(view, key) {
   closeHistory();
   const container = getElement("history");
   container.hidden = false;
   keyHistory = new KeyHistory(container, view, key, leaveHistory);
-  void keyHistory.refresh(clusterTimeMillis);
+  void keyHistory.refresh(getClockMillis(view));
 }
 
 /** Follows a replacement of the history's view, and ends the history if its key is gone. @param {KeyHistory} history */
@@ -69,9 +77,13 @@ function refreshHistory(history) {
   } else if (String(view.key_columns) !== String(history.view.key_columns)) {
     history.invalidate("the view now has other key columns.");
   } else if (JSON.stringify(view) !== JSON.stringify(history.view)) {
+    const hasFocus = getElement("history").contains(document.activeElement);
     openHistory(view, history.key);
+    if (hasFocus) {
+      getElement("history").focus({ preventScroll: true });
+    }
   } else {
-    void history.refresh(clusterTimeMillis);
+    void history.refresh(getClockMillis(view));
   }
 }
 
@@ -112,6 +124,7 @@ async function refreshPage() {
   }
   getElement("token-form").hidden = true;
   views = catalog.views;
+  tables = status.tables;
   clusterTimeMillis = Date.parse(status.time);
   const alerts = listAlerts(status, groupLags);
   markCurrent(status, alerts);
@@ -121,7 +134,7 @@ async function refreshPage() {
   activitySamples = mergeSamples(activitySamples, samples, clusterTimeMillis);
   renderActivity(status, catalog, activitySamples);
   // These requests can be slow, and must not delay the next status.
-  viewGrid.refresh(views, clusterTimeMillis);
+  viewGrid.refresh(views, getClockMillis);
   void deadLetters.refresh(status.dead_letter_count);
   if (keyHistory !== null) {
     refreshHistory(keyHistory);

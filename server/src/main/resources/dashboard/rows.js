@@ -1,11 +1,12 @@
 import { createElement } from "./dom.js";
-import { formatCell, formatCount, formatDecimal, formatValue } from "./format.js";
+import { formatCell, formatCount, formatDecimal, formatMessage, formatValue } from "./format.js";
 
 /** @import { Column, Row, View } from "./api.js" */
 /** @typedef {Record<string, string | null>} Key the text of each key column, or null for NULL */
 /** @typedef {(view: View, key: Key) => void} KeyListener */
 
 const NUMERIC_TYPE = /^(INT|BIGINT|DOUBLE|DECIMAL)/;
+const NESTED_TYPE = /^(ARRAY|MAP|ROW)</;
 const WINDOW_COLUMNS = ["window_start", "window_end", "window_time"];
 
 /** Returns the columns to show, the rank first. @param {View} view */
@@ -17,7 +18,14 @@ export function listColumns(view) {
 
 /** @param {View} view @param {Column} column */
 export function isMeasure(view, column) {
-  return NUMERIC_TYPE.test(column.type) && !view.key_columns.includes(column.name) && column.name !== view.rank_column;
+  // Nothing tells an id from an amount in the columns of an event.
+  return !view.row_stream && NUMERIC_TYPE.test(column.type)
+    && !view.key_columns.includes(column.name) && column.name !== view.rank_column;
+}
+
+/** @param {Column} column */
+export function isSortable(column) {
+  return !NESTED_TYPE.test(column.type);
 }
 
 /** @param {View} view @param {Row} row @returns {Key} */
@@ -66,7 +74,7 @@ export function createRowCells(view, columns, row, decorateCell) {
 
 /** @param {string} message @param {Column[]} columns */
 function createErrorCell(message, columns) {
-  const cell = createElement("td", "error", message);
+  const cell = createElement("td", "error", formatMessage(message));
   cell.colSpan = columns.length;
   return cell;
 }

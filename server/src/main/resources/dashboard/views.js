@@ -1,7 +1,7 @@
 import { describeError, fetchExactJson } from "./api.js";
-import { createElement, createPlaceholder, createTable, fitTable, updateChildren, updateText } from "./dom.js";
-import { formatCount, formatWindowEnd, formatWindowLength, parseCell } from "./format.js";
-import { createKeyFilter, createRowCells, getKey, hasEarlierColumns, isMeasure, isStringColumn, listColumns } from "./rows.js";
+import { arrangeChildren, createElement, createPlaceholder, createTable, fitTable, updateChildren, updateText } from "./dom.js";
+import { formatCount, formatWindowEnd, formatWindowLength, getWindowMark, parseCell } from "./format.js";
+import { createKeyFilter, createRowCells, getKey, hasEarlierColumns, isMeasure, isSortable, isStringColumn, listColumns } from "./rows.js";
 
 /** @import { Key, KeyListener } from "./rows.js" */
 /** @import { Column, ResultWindow, Row, View } from "./api.js" */
@@ -22,18 +22,15 @@ export class ViewGrid {
     this.#container = container;
   }
 
-  /** @param {View[]} views @param {number} nowMillis */
-  refresh(views, nowMillis) {
+  /** @param {View[]} views @param {(view: View) => number} getClockMillis */
+  refresh(views, getClockMillis) {
     const previousCards = this.#cards;
     this.#cards = new Map(views.map((view) =>
       [JSON.stringify(view), previousCards.get(JSON.stringify(view)) ?? new ViewCard(view, this.#onSelectKey)]));
     const cards = [...this.#cards.values()];
-    if (cards.length === 0) {
-      this.#container.replaceChildren(createPlaceholder("No views are defined. Create one with spillway sql."));
-    } else if (cards.length !== previousCards.size || cards.some((card) => !card.element.isConnected)) {
-      this.#container.replaceChildren(...cards.map((card) => card.element));
-    }
-    cards.forEach((card) => card.poll(nowMillis));
+    arrangeChildren(this.#container, cards.length > 0
+      ? cards.map((card) => card.element) : [createPlaceholder("No views are defined. Create one with spillway sql.")]);
+    cards.forEach((card, index) => card.poll(getClockMillis(views[index])));
   }
 }
 
@@ -47,6 +44,7 @@ class ViewCard {
   #isLoading = false;
   #windowEndMillis = Infinity;
   #badge = createElement("span", "badge warning");
+  #windowBadge = createElement("span", "badge error");
   #keyInput = createElement("input", "");
   #caption = createElement("p", "caption");
   #body = createElement("div", "scrollable");
@@ -72,7 +70,7 @@ class ViewCard {
       }
     });
     this.#addClickListener(onSelectKey);
-    const header = createElement("div", "view-header", heading, this.#badge, this.#keyInput);
+    const header = createElement("div", "view-header", heading, this.#windowBadge, this.#badge, this.#keyInput);
     this.element = createElement("article", "card", header, this.#caption, this.#body);
     this.element.dataset.view = view.name;
   }
@@ -132,18 +130,23 @@ class ViewCard {
     this.#isLoading = false;
     if (typeof result === "string") {
       updateText(this.#caption, "");
+      updateText(this.#windowBadge, "");
       updateChildren(this.#body, createPlaceholder(result));
     } else if (!this.#hasSelection()) {
       this.#windowEndMillis = Date.parse(result.window_end);
-      const length = formatWindowLength(this.#windowEndMillis - Date.parse(result.window_start));
-      updateText(this.#caption, `${length} window ending ${formatWindowEnd(result)} · ${formatCount(result.row_count, "row")}`);
-      this.#renderRows(result.rows);
+      const isEarlier = this.#windowEndMillis <= Date.parse(this.#view.effective_time);
+      updateText(this.#windowBadge, getWindowMark(result) || (isEarlier ? "earlier definition" : ""));
+      updateText(this.#caption, describeWindow(this.#view, result));
+      this.#renderRows(result.rows, explainNoRows(this.#view, result));
       fitTable(this.#body);
     }
   }
 
-  /** The focus follows its key, so that Enter cannot open the key that takes over its position. @param {Row[]} rows */
-  #renderRows(rows) {
+  /**
+   * The focus follows its key, so that Enter cannot open the key that takes over its position.
+   * @param {Row[]} rows @param {string} emptyText
+   */
+  #renderRows(rows, emptyText) {
     if (rows.some((row) => hasEarlierColumns(this.#view, row))) {
       updateChildren(this.#body, createPlaceholder("This window has the view's previous columns."));
       return;
@@ -151,7 +154,7 @@ class ViewCard {
     const listKeyButtons = () => [...this.#body.querySelectorAll("button")].filter((button) => button.dataset.key);
     const focused = listKeyButtons().find((button) => button === document.activeElement);
     const focusedKey = focused?.dataset.key;
-    updateChildren(this.#body, this.#createTable(rows), ...(rows.length > 0 ? [] : [createPlaceholder("No rows in this window.")]));
+    updateChildren(this.#body, this.#createTable(rows), ...(rows.length > 0 ? [] : [createPlaceholder(emptyText)]));
     if (focused?.dataset.key !== focusedKey) {
       focused?.blur();
       listKeyButtons().find((button) => button.dataset.key === focusedKey)?.focus({ preventScroll: true });
@@ -184,6 +187,9 @@ class ViewCard {
 
   /** @param {Column} column */
   #createHeaderCell(column) {
+    if (!isSortable(column)) {
+      return createElement("th", "", column.name);
+    }
     const isRank = column.name === this.#view.rank_column;
     const button = createElement("button", "", isRank ? "#" : column.name);
     button.dataset.column = column.name;
@@ -206,4 +212,22 @@ class ViewCard {
       cell.style.setProperty("--fraction", `${(100 * Math.max(0, Number(row[column.name]))) / maxValue}%`);
     }
   }
+}
+
+/** @param {View} view @param {ResultWindow} result */
+function describeWindow(view, result) {
+  const extent = view.window_kind === "unbounded"
+    ? `Only the rows that changed in the ${formatWindowLength(view.window_ms)}`
+    : `${formatWindowLength(Date.parse(result.window_end) - Date.parse(result.window_start))} window`;
+  const shownCount = result.rows.length < Number(result.row_count) ? `${result.rows.length} of ` : "";
+  return `${extent} ending ${formatWindowEnd(result)} · ${shownCount}${formatCount(result.row_count, "row")}`
+    + (result.incomplete ? " · can lack events that a restore has lost" : "");
+}
+
+/** @param {View} view @param {ResultWindow} result */
+function explainNoRows(view, result) {
+  if (result.skipped) {
+    return "This window was skipped, so its rows are unknown.";
+  }
+  return view.window_kind === "unbounded" ? "No row changed. The earlier rows still hold." : "No rows in this window.";
 }

@@ -106,6 +106,7 @@ final class CatalogJson {
             .put(
                 "effective_time",
                 Json.formatTime(cluster.definitionStarts().getOrDefault(view.id(), 0L)))
+            .put("row_stream", view.isRowStream())
             .put("ranked", view.topK().isPresent())
             .putNull("rank_column");
     ArrayNode keyColumns = json.putArray("key_columns");

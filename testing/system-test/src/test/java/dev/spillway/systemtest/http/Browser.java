@@ -39,11 +39,27 @@ final class Browser extends ChromeDriver {
 
   /** One script call, because the page changes its tables every second. */
   List<String> readTexts(String selector) {
-    Object texts =
-        executeScript(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)",
-            selector);
-    return ((List<?>) texts).stream().map(String::valueOf).toList();
+    return evaluateTexts(
+        "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)", selector);
+  }
+
+  /** Starts to record each text that the elements of {@code selector} have, however briefly. */
+  void recordTexts(String selector) {
+    executeScript(
+        """
+        window.recordedTexts = new Set();
+        new MutationObserver(() => document.querySelectorAll(arguments[0]).forEach(e => recordedTexts.add(e.textContent)))
+          .observe(document.body, {subtree: true, childList: true});
+        """,
+        selector);
+  }
+
+  List<String> readRecordedTexts() {
+    return evaluateTexts("return [...recordedTexts]");
+  }
+
+  private List<String> evaluateTexts(String script, Object... arguments) {
+    return ((List<?>) executeScript(script, arguments)).stream().map(String::valueOf).toList();
   }
 
   private static ChromeOptions createOptions() {
