@@ -23,9 +23,10 @@ paths:
       x-right: produce
       parameters: &appendParameters
         - $ref: "#/components/parameters/name"
-        - {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
-        - {name: Producer-Id, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
-        - name: Producer-Sequence
+        - &idempotencyKey {name: Idempotency-Key, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
+        - &producerId {name: Producer-Id, in: header, schema: {type: string, minLength: 1, maxLength: 256}}
+        - &producerSequence
+          name: Producer-Sequence
           in: header
           description: 0 for a producer's first request to a table, then one more for each request.
           schema: {type: integer, format: int32, minimum: 0}
@@ -83,9 +84,10 @@ paths:
       summary: Read a row of a keyed table
       description: The row includes every change that any node has acknowledged before this request.
       x-right: read
-      parameters: &rowParameters
+      parameters:
         - $ref: "#/components/parameters/name"
-        - name: key.
+        - &rowKey
+          name: key.
           in: query
           description: key.COLUMN=VALUE, once for each column of the primary key.
           style: form
@@ -104,9 +106,16 @@ paths:
     delete:
       operationId: deleteRow
       summary: Delete a row of a keyed table, if it exists
-      description: The headers of appending events are optional. Without them, a retry deletes again.
+      description: >-
+        Send either Idempotency-Key, or Producer-Id with Producer-Sequence, unless the table is
+        at-least-once. A delayed attempt then cannot delete a row that was written after its retry.
       x-right: produce
-      parameters: *rowParameters
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - *rowKey
+        - *idempotencyKey
+        - *producerId
+        - *producerSequence
       responses: *appendResponses
   /v1/tables/{name}:
     get:
@@ -762,7 +771,7 @@ components:
         columns: {$ref: "#/components/schemas/Columns"}
     View:
       type: object
-      required: [id, name, table, window_ms, window_kind, window_size_ms, window_time, sql, effective_time, ranked, rank_column, key_columns, columns]
+      required: [id, name, table, window_ms, window_kind, window_size_ms, window_time, sql, effective_time, row_stream, ranked, rank_column, key_columns, columns]
       properties:
         id: {type: integer, description: Kept by a replacement and never reused after a drop.}
         name: {type: string}
@@ -773,6 +782,7 @@ components:
         window_time: {enum: [arrival, event]}
         sql: {type: string}
         effective_time: {type: string, format: date-time, description: The start of the first window that has this definition.}
+        row_stream: {type: boolean, description: Whether its rows are events instead of groups.}
         ranked: {type: boolean, description: Whether the view is a top-k.}
         rank_column: {type: [string, "null"]}
         key_columns: {type: array, items: {type: string}}

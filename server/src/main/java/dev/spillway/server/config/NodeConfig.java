@@ -55,6 +55,17 @@ public record NodeConfig(
               + listeners.bindHost().getHostAddress()
               + " needs a user: set user.NAME.rights, and user.NAME.password or user.NAME.token");
     }
+    // Browsers reach a node on loopback through a proxy, whose requests look local.
+    if (security.acceptsSignedTokens()
+        && security.getAnonymousUser().isPresent()
+        && !configuration.get(Settings.ALLOW_ANONYMOUS, false)) {
+      configuration.addProblem(
+          "a node that accepts signed tokens needs a user, or a request without a token would have"
+              + " every right: set user.NAME.rights, and user.NAME.password or user.NAME.token. If"
+              + " no proxy forwards requests to it, you can set "
+              + Settings.ALLOW_ANONYMOUS.key()
+              + " = true instead");
+    }
     EarlierMemberRecord memberRecord = new EarlierMemberRecord(dataDirectory);
     boolean isAutoInitEnabled = readAutoInit(configuration, process.seeds(), memberRecord);
     configuration.checkValid();

@@ -126,6 +126,7 @@ public final class Settings {
   public static final Setting<Path> TLS_CA_FILE = defineFile("tls.ca-file");
   public static final Setting<Boolean> TLS_INTERNAL = defineSwitch("tls.internal");
   public static final Setting<Boolean> ALLOW_CLEARTEXT = defineSwitch("security.allow-cleartext");
+  public static final Setting<Boolean> ALLOW_ANONYMOUS = defineSwitch("security.allow-anonymous");
   public static final Setting<Path> JWT_SECRET_FILE = defineFile("security.jwt-secret-file");
   public static final Setting<Path> JWT_PUBLIC_KEYS_FILE =
       defineFile("security.jwt-public-keys-file");

@@ -34,7 +34,9 @@ final class TokenClaims {
     } catch (IOException _) {
       throw new InvalidTokenException("the token's payload is not valid JSON");
     }
-    RowScope scope = new RowScope(parseKeys(claims.path("keys")), parseExpiry(claims.path("exp")));
+    RowScope scope =
+        new RowScope(
+            parseRowClaims(claims), claims.path("sub").asText(), parseExpiry(claims.path("exp")));
     if (scope.isExpired()) {
       throw new InvalidTokenException("the token expired at " + scope.expiryTime());
     }
@@ -61,8 +63,24 @@ final class TokenClaims {
     return claim.valueStream().map(JsonNode::asText).toList();
   }
 
+  /** An application signs empty keys if its value is undefined, so they never mean all rows. */
+  private static Map<String, List<String>> parseRowClaims(JsonNode claims) {
+    if (!claims.path("all_rows").booleanValue()) {
+      return parseKeys(claims.path("keys"));
+    }
+    JsonNode keys = claims.path("keys");
+    require(
+        keys.isMissingNode() || (keys.isObject() && keys.isEmpty()),
+        "keys",
+        "absent or empty, because all_rows is true");
+    return Map.of();
+  }
+
   private static Map<String, List<String>> parseKeys(JsonNode claim) {
-    require(claim.isObject(), "keys", "an object of columns and values");
+    require(
+        claim.isObject() && !claim.isEmpty(),
+        "keys",
+        "an object of at least one column and its value, unless all_rows is true");
     Map<String, List<String>> valuesByColumn = new HashMap<>();
     claim.forEachEntry(
         (column, value) -> {

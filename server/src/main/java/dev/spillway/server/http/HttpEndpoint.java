@@ -7,13 +7,13 @@ import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.HttpConnection;
 import dev.spillway.server.http.protocol.RouteMatcher;
 import dev.spillway.server.http.protocol.ServerContext;
+import dev.spillway.server.http.protocol.TlsAcceptor;
 import dev.spillway.transport.Address;
 import dev.spillway.transport.netty.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -66,11 +66,13 @@ public final class HttpEndpoint implements AutoCloseable {
               settings.threadCount(),
               threads.virtualThreads,
               registry);
+      TlsAcceptor tls =
+          settings.tls() == null ? null : new TlsAcceptor(settings.tls(), threads.tlsHandshakes);
       ServerBootstrap bootstrap =
           new ServerBootstrap()
               .group(threads.acceptor, threads.eventLoops)
               .childOption(ChannelOption.TCP_NODELAY, true)
-              .childHandler(createInitializer(settings.tls(), context));
+              .childHandler(createInitializer(tls, context));
       EventLoops.limitUnsentBytes(bootstrap, MAX_UNSENT_SOCKET_BYTES);
       StallDetector.watchListener(bootstrap, nanoClock);
       Channel listener =
@@ -83,7 +85,7 @@ public final class HttpEndpoint implements AutoCloseable {
   }
 
   private static ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, ServerContext context) {
+      @Nullable TlsAcceptor tls, ServerContext context) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {

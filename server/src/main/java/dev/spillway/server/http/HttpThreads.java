@@ -22,6 +22,7 @@ final class HttpThreads implements AutoCloseable {
   final ExecutorService recentWindowEncoders;
   final ExecutorService backgroundEncoder;
   final ExecutorService sortThread;
+  final ExecutorService tlsHandshakes;
 
   /** Never rejects, because the node's publish listener outlives the endpoint. */
   final Executor virtualThreads = task -> Thread.ofVirtual().name("http-request").start(task);
@@ -33,6 +34,7 @@ final class HttpThreads implements AutoCloseable {
     recentWindowEncoders = createPool("http-windows", encoderCount);
     backgroundEncoder = createPool("http-background", 1);
     sortThread = createPool("http-sort", 1);
+    tlsHandshakes = createPool("http-tls", encoderCount);
   }
 
   private static ExecutorService createPool(String name, int threadCount) {
@@ -44,7 +46,7 @@ final class HttpThreads implements AutoCloseable {
   public void close() {
     acceptor.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder, sortThread)
+    List.of(ingestEncoders, recentWindowEncoders, backgroundEncoder, sortThread, tlsHandshakes)
         .forEach(ExecutorService::shutdownNow);
   }
 }

@@ -99,6 +99,16 @@ class NodeConfigTest {
   }
 
   @Test
+  void signedTokensNeedAUserUnlessAnonymousClientsAreAllowed() throws IOException {
+    Path file = Files.writeString(directory.resolve("key"), "0123456789abcdef".repeat(2));
+    String setting = "security.jwt-secret-file=" + file;
+
+    assertThatThrownBy(() -> read(setting)).hasMessageContaining("signed tokens needs a user");
+    assertThat(read(setting + "\nsecurity.allow-anonymous=true").security().getAnonymousUser())
+        .isPresent();
+  }
+
+  @Test
   void reportsEveryProblemTogether() {
     assertThatThrownBy(
             () ->

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,8 +141,57 @@ class EventStreamTest extends EndpointFixture {
   void windowThatExpiresWhileItIsReadIsNotReportedAsADrop() throws Exception {
     node.results.publishWindow(createRows(1, 0));
     node.results.expireRowsAfterListing();
-    assertThat(subscribe(PATH + "?from=earliest").readFinalError()).isEqualTo("expired");
+    assertThat(subscribe(PATH + "?from=" + FakeResults.ORIGIN_MILLIS).readFinalError())
+        .isEqualTo("expired");
     assertError(sendGet("/v1/views/sales/windows"), 410, "expired", "no longer retained");
+  }
+
+  @Test
+  void streamFromEarliestPassesAWindowThatExpiresAfterItsListing() throws Exception {
+    IntStream.range(0, 2).forEach(i -> node.results.publishWindow(createRows(1, i)));
+    node.results.expireAtRead(0);
+
+    assertRows(subscribe(PATH + "?from=earliest").readEvent(), 1, 1);
+  }
+
+  @Test
+  void pageStartsAfterAWindowThatExpiresAfterItsListing() throws Exception {
+    IntStream.range(0, 2).forEach(i -> node.results.publishWindow(createRows(1, i)));
+    node.results.expireAtRead(0);
+
+    JsonNode page = getJson("/v1/views/sales/windows");
+
+    assertThat(page.findValuesAsText("revenue")).containsExactly("1");
+    assertThat(page.path("retained_from").asText()).isEqualTo("2030-01-01T00:00:01Z");
+  }
+
+  @Test
+  void pageEndsBeforeALaterWindowThatExpiresAfterItsListing() throws Exception {
+    IntStream.range(0, 3).forEach(i -> node.results.publishWindow(createRows(1, i)));
+    node.results.expireAtRead(1);
+
+    JsonNode page = getJson("/v1/views/sales/windows");
+
+    assertThat(page.findValuesAsText("revenue")).containsExactly("0");
+    assertThat(page.path("next_from").asText()).isEqualTo("2030-01-01T00:00:01Z");
+  }
+
+  @Test
+  void limitSelectsByRankAfterAReplacement() throws Exception {
+    node.partitionCount = 3;
+    Subscriber subscriber = subscribe(PATH + "?limit=2");
+
+    node.executeSql(
+            """
+            CREATE OR REPLACE VIEW sales AS
+            SELECT product, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY product) AS n
+            FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(t), INTERVAL '1' SECOND))
+            GROUP BY window_start, window_end, product QUALIFY n <= 10""",
+            Precondition.NONE)
+        .join();
+    node.results.publishWindow(Stream.of(3, 1, 4, 2).map("{\"n\":%d}"::formatted).toList());
+
+    assertThat(subscriber.readEvent().findValuesAsText("n")).containsExactly("1", "2");
   }
 
   @Test

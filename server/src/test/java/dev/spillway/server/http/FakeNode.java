@@ -2,6 +2,7 @@ package dev.spillway.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.stream.Collectors.toMap;
 
 import dev.spillway.codec.Release;
 import dev.spillway.engine.plan.Catalog;
@@ -88,6 +89,7 @@ final class FakeNode implements NodeService {
   private volatile long retentionMillis = ClusterSettings.forNodeCount(1).retentionMillis();
   volatile Map<RetentionService.Subscription, RetentionService.Lag> localLags = Map.of();
   volatile boolean isServing = true;
+  volatile int partitionCount = 1;
   volatile CompletableFuture<?> scriptStart = completedFuture(null);
   volatile Catalog catalog = INITIAL_CATALOG;
 
@@ -103,7 +105,7 @@ final class FakeNode implements NodeService {
         membership,
         KeyGroupOwners.EMPTY.rebalance(1, membership),
         catalog,
-        Map.of(),
+        catalog.views().stream().collect(toMap(view -> view.id(), _ -> partitionCount)),
         Map.of());
   }
 

@@ -39,6 +39,7 @@ final class FakeResults implements ResultStreams {
   private WindowRange range = new WindowRange(ORIGIN_MILLIS, ORIGIN_MILLIS);
   private boolean isDropped;
   private boolean areRowsExpired;
+  private long expiringStartMillis;
   private int readCount;
   private long lostEndMillis;
   private long lostEndOffset;
@@ -73,6 +74,11 @@ final class FakeResults implements ResultStreams {
   synchronized void expireWindows(int count) {
     range = new WindowRange(range.startMillis() + 1000L * count, range.endMillis());
     windows.headMap(range.startMillis()).clear();
+  }
+
+  /** Deletes the windows up to the one at {@code index} when its rows are read. */
+  synchronized void expireAtRead(int index) {
+    expiringStartMillis = ORIGIN_MILLIS + 1000L * index;
   }
 
   synchronized void expireRowsAfterListing() {
@@ -208,6 +214,9 @@ final class FakeResults implements ResultStreams {
   public synchronized CompletableFuture<ByteBuffer> readWindow(
       int id, long startMillis, long firstRow, int maxBytes) {
     readCount++;
+    if (startMillis == expiringStartMillis) {
+      expireWindows(windows.headMap(startMillis, true).size());
+    }
     if (startMillis < lostEndMillis) {
       return new CompletableFuture<>();
     }

@@ -41,7 +41,16 @@ class RowApiTest extends EndpointFixture {
         sendPost(DELETIONS, "{}", "Authorization", "Bearer READ"), 403, "forbidden", "produce");
     assertThat(node.appended).isEmpty();
     parseSuccess(sendGet(ROW, "Authorization", "Bearer READ"));
-    parseSuccess(send(createRequest(ROW, "Authorization", "Bearer PRODUCE").DELETE()));
+    parseSuccess(
+        send(
+            createRequest(ROW, "Authorization", "Bearer PRODUCE", "Idempotency-Key", "k")
+                .DELETE()));
+  }
+
+  @Test
+  void deletionWithoutAProducerKeyIsRefused() throws Exception {
+    assertError(send(createRequest(ROW).DELETE()), 400, "idempotency_required", "Idempotency-Key");
+    assertThat(node.appended).isEmpty();
   }
 
   @Test

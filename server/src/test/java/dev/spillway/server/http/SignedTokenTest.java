@@ -1,6 +1,8 @@
 package dev.spillway.server.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
@@ -19,14 +21,19 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import dev.spillway.server.api.ClientSecurity;
 import dev.spillway.server.config.Configuration;
 import dev.spillway.server.config.NodeConfig;
+import dev.spillway.server.http.protocol.HttpLimits;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -45,7 +52,7 @@ class SignedTokenTest extends EndpointFixture {
   private static final String ORIGIN = "https://shop.example";
   private static final String LATEST = "/v1/views/sales/windows/latest";
   private static final String STREAM = "/v1/views/sales/stream";
-  private static final String CLAIMS = "{'exp':4000000000,'views':['sales'],'keys':%s}";
+  private static final String ALL_ROWS = "{'exp':4000000000,'views':['sales'],'all_rows':true}";
 
   /** The revenue identifies a row. */
   private static final List<String> ROWS =
@@ -62,6 +69,7 @@ class SignedTokenTest extends EndpointFixture {
           .toList();
 
   @TempDir Path directory;
+  private ClientSecurity security;
 
   @BeforeEach
   void enableTokens() throws IOException {
@@ -85,7 +93,7 @@ class SignedTokenTest extends EndpointFixture {
           {'product':null}               |                      | 4
           {'product':9007199254740993}   |                      | 8
           {'product':9007199254740992.0} |                      |
-          {}                             |                      | 1 2 3 4 5 6 7 8
+          {},'all_rows':true             |                      | 1 2 3 4 5 6 7 8
           {'product':7}                  | &key.product=8       |
           {'product':7}                  | &key.country=US      | 1
           {'product':7}                  | &order_by=-revenue   | 2 1
@@ -125,7 +133,8 @@ class SignedTokenTest extends EndpointFixture {
       })
   void opensNothingElse(String path) throws Exception {
     String token =
-        sign("{'exp':4000000000,'views':['sales','window_receipts','dead_letters'],'keys':{}}");
+        sign(
+            "{'exp':4000000000,'views':['sales','window_receipts','dead_letters'],'all_rows':true}");
 
     assertError(sendGet(path, "Authorization", "Bearer " + token), 403, "forbidden", "token");
   }
@@ -141,13 +150,16 @@ class SignedTokenTest extends EndpointFixture {
       quoteCharacter = '"',
       textBlock =
           """
-          {'exp':1000,'views':['sales'],'keys':{}}                        | xpired
-          {'views':['sales'],'keys':{}}                                   | claim exp
-          {'exp':4000000000000,'views':['sales'],'keys':{}}               | claim exp
+          {'exp':1000,'views':['sales'],'keys':{'a':1}}                   | xpired
+          {'views':['sales'],'keys':{'a':1}}                              | claim exp
+          {'exp':4000000000000,'views':['sales'],'keys':{'a':1}}          | claim exp
           {'exp':4000000000,'nbf':3900000000,'views':['sales'],'keys':{}} | before use
-          {'exp':4000000000,'keys':{}}                                    | claim views
-          {'exp':4000000000,'views':['*'],'keys':{}}                      | claim views
+          {'exp':4000000000,'keys':{'a':1}}                               | claim views
+          {'exp':4000000000,'views':['*'],'keys':{'a':1}}                 | claim views
           {'exp':4000000000,'views':['sales']}                            | claim keys
+          {'exp':4000000000,'views':['sales'],'keys':{}}                  | claim keys
+          {'exp':4000000000,'views':['sales'],'all_rows':'true'}          | claim keys
+          {'exp':4000000000,'views':['sales'],'all_rows':true,'keys':{'a':1}} | claim keys
           {'exp':4000000000,'views':['sales'],'keys':null}                | claim keys
           {'exp':4000000000,'views':['sales'],'keys':{'product':{}}}      | claim keys.product
           """)
@@ -158,7 +170,7 @@ class SignedTokenTest extends EndpointFixture {
   @Test
   void refusesUnsignedAndAlteredTokens() throws Exception {
     String token = signKeys("{'product':7}");
-    Payload claims = createPayload(CLAIMS.formatted("{}"));
+    Payload claims = createPayload(ALL_ROWS);
     assertThat(sendToken(new PlainObject(claims).serialize()).statusCode()).isEqualTo(401);
     assertThat(sendToken(token + "A").statusCode()).isEqualTo(401);
     assertThat(sendGet(LATEST).statusCode()).isEqualTo(401);
@@ -180,7 +192,7 @@ class SignedTokenTest extends EndpointFixture {
     Path file = directory.resolve("keys.json");
     Files.writeString(file, new JWKSet(List.of(rsaKey, ecKey)).toString());
     configureEndpoint(Map.of("security.jwt-public-keys-file", file.toString()));
-    String claims = CLAIMS.formatted("{}");
+    String claims = ALL_ROWS;
 
     assertThat(
             Stream.of(
@@ -203,7 +215,7 @@ class SignedTokenTest extends EndpointFixture {
   @Test
   void streamEndsAtTheExpiryAndResumesWithANewToken() throws Exception {
     long expirySeconds = Instant.now().getEpochSecond() + 4;
-    String token = sign("{'exp':%d,'views':['sales'],'keys':{}}".formatted(expirySeconds));
+    String token = sign("{'exp':%d,'views':['sales'],'all_rows':true}".formatted(expirySeconds));
     List<String> lines =
         sendGet(STREAM + "?from=earliest&access_token=" + token).body().lines().toList();
     assertThat(Instant.now().getEpochSecond()).isGreaterThanOrEqualTo(expirySeconds);
@@ -213,7 +225,7 @@ class SignedTokenTest extends EndpointFixture {
 
     Iterator<String> events =
         openEvents(
-            STREAM + "?access_token=" + signKeys("{}") + "&last_event_id=" + lastId.substring(4));
+            STREAM + "?access_token=" + sign(ALL_ROWS) + "&last_event_id=" + lastId.substring(4));
 
     assertThat(JSON.readTree(events.next()).findValuesAsText("revenue")).containsExactly("3");
   }
@@ -249,8 +261,32 @@ class SignedTokenTest extends EndpointFixture {
   }
 
   @Test
+  void tokensOfOneCustomerLeaveConnectionsForOthers() throws Exception {
+    restartEndpoint(
+        SETTINGS.withLimits(new HttpLimits(8, 8, 1000, 1 << 20, Duration.ofMinutes(1))), security);
+    List<Socket> streams = new ArrayList<>();
+    List<String> statusLines = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      String token =
+          sign("{'exp':400000000%d,'views':['sales'],'keys':{'product':7}}".formatted(index));
+      streams.add(sendRaw("GET %s?access_token=%s HTTP/1.1\r\n\r\n".formatted(STREAM, token)));
+      statusLines.add(new String(streams.getLast().getInputStream().readNBytes(12), UTF_8));
+    }
+
+    assertThat(statusLines).filteredOn("HTTP/1.1 200"::equals).hasSize(4);
+    assertThat(statusLines).filteredOn("HTTP/1.1 429"::equals).hasSize(4);
+    assertError(sendToken(signKeys("{'product':7}")), 429, "overloaded", "4 of the node's 8");
+    parseSuccess(sendToken(signKeys("{'product':8}")));
+    parseSuccess(sendToken(signKeys("{'product':7},'sub':'another'")));
+    for (Socket stream : streams) {
+      stream.close();
+    }
+    await().until(() -> sendToken(signKeys("{'product':7}")).statusCode() == 200);
+  }
+
+  @Test
   void onlyAllowedOriginsCanReadResponses() throws Exception {
-    String path = LATEST + "?access_token=" + signKeys("{}");
+    String path = LATEST + "?access_token=" + sign(ALL_ROWS);
     HttpResponse<String> preflight =
         send(
             createRequest(STREAM, "Origin", ORIGIN, "Access-Control-Request-Method", "GET")
@@ -277,6 +313,7 @@ class SignedTokenTest extends EndpointFixture {
     Map<String, String> settings = new HashMap<>(Map.of("http.allowed-origins", origins));
     if (hasSecret) {
       settings.put("security.jwt-secret-file", directory.resolve("secret").toString());
+      settings.put("security.allow-anonymous", "true");
     }
     applySettings(settings);
 
@@ -296,8 +333,8 @@ class SignedTokenTest extends EndpointFixture {
   private void applySettings(Map<String, String> settings) throws IOException {
     settings.put("node.data-dir", directory.resolve("data").toString());
     NodeConfig config = NodeConfig.read(Configuration.load(null, settings), false);
-    restartEndpoint(
-        SETTINGS.withAllowedOrigins(config.listeners().allowedOrigins()), config.security());
+    security = config.security();
+    restartEndpoint(SETTINGS.withAllowedOrigins(config.listeners().allowedOrigins()), security);
   }
 
   private Iterator<String> openEvents(String path) throws Exception {
@@ -318,7 +355,7 @@ class SignedTokenTest extends EndpointFixture {
   }
 
   private static String signKeys(String keys) throws JOSEException {
-    return sign(CLAIMS.formatted(keys));
+    return sign("{'exp':4000000000,'views':['sales'],'keys':%s}".formatted(keys));
   }
 
   private static String sign(String claims) throws JOSEException {

@@ -56,13 +56,15 @@ public final class IngestApi {
     return appendBody(request, RowApi.getKeyedTable(node, request), EventBatch::convertToDeletions);
   }
 
-  /** Deletes the row of the key in the query. As for any DELETE, a retry needs no header. */
+  /**
+   * Deletes the row of the key in the query. It needs a producer key as any write does, because a
+   * delayed attempt would delete a row that was written after its retry.
+   */
   public CompletableFuture<Response> deleteRow(Request request) {
     TableDefinition table = RowApi.getKeyedTable(node, request);
     byte[] rowKey = RowApi.parseKey(request, table).json().getBytes(StandardCharsets.UTF_8);
     EventBatch events = encodeEvents(rowKey, ContentEncoding.IDENTITY, true).convertToDeletions();
-    return appendBatch(
-        request, table, findProducerKey(request).orElse(ProducerKey.ANONYMOUS), events);
+    return appendBatch(request, table, parseProducerKey(request, table), events);
   }
 
   private CompletableFuture<Response> appendBody(
@@ -156,7 +158,7 @@ public final class IngestApi {
     throw new ApiException(
         400,
         "idempotency_required",
-        "a retry of this request could be counted twice: send Idempotency-Key, or Producer-Id with"
+        "a retry of this request could be applied twice: send Idempotency-Key, or Producer-Id with"
             + " Producer-Sequence, or create the table with 'delivery' = 'at-least-once'");
   }
 

@@ -18,7 +18,6 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -64,21 +63,25 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private long unsentBytes;
   private @Nullable Exchange receiving;
+
+  /** The user of the latest authorized request. A proxy sends those of many on one connection. */
+  private @Nullable User permitUser;
+
   private @Nullable Future<?> closeTimer;
   private String routePath = UNMATCHED_ROUTE;
   private @Nullable String allowedOrigin;
   private long requestStartNanos;
   private long lastReadNanos;
 
-  private HttpConnection(ServerContext server, Channel channel, @Nullable SslContext tls) {
+  private HttpConnection(ServerContext server, Channel channel, @Nullable TlsAcceptor tls) {
     this.server = server;
-    tlsHandler = tls == null ? null : new MeteredSslHandler(tls.newEngine(channel.alloc()));
+    tlsHandler = tls == null ? null : tls.createHandler(channel);
     tableEntry = server.connections.addConnection(channel);
   }
 
   /** Adds the handlers of an accepted {@code channel}. {@code tls} is null for plain HTTP. */
   public static void initializeChannel(
-      ServerContext server, Channel channel, @Nullable SslContext tls) {
+      ServerContext server, Channel channel, @Nullable TlsAcceptor tls) {
     HttpConnection connection = new HttpConnection(server, channel, tls);
     var _ = channel.closeFuture().addListener(_ -> connection.tableEntry.release());
     if (connection.tlsHandler != null) {
@@ -97,6 +100,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.DISCARDING;
     cancelClose();
     releaseBody();
+    releaseConnectionPermit();
     queuedMessages.forEach(ReferenceCountUtil::release);
     queuedMessages.clear();
   }
@@ -183,6 +187,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     routePath = match.route().path();
     User user = server.accessControl.authorize(head.headers(), match);
     if (match.route().right() != null) {
+      releaseConnectionPermit();
+      server.authorizedConnections.acquire(user);
+      permitUser = user;
       tableEntry.markAuthenticated();
     }
     long declaredLength = HttpUtil.getContentLength(head, -1L);
@@ -252,14 +259,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
         state == State.RESPONDING
             && response.bodyWriter != null
             && !head.method().equals(HttpMethod.HEAD);
-    Quota readers = response.isEventStream() ? server.eventStreams : server.streamedResponses;
-    if (isStreamed && !readers.tryAcquire(1)) {
-      String message =
-          "the node is at its limit of "
-              + readers.getLimit()
-              + (response.isEventStream() ? " event streams" : " concurrent readers of results");
-      respond(context, exchange, ApiException.forOverload(message).toResponse());
-      return;
+    FairQuota readers = response.isEventStream() ? server.eventStreams : server.streamedResponses;
+    if (isStreamed) {
+      try {
+        readers.acquire(exchange.user());
+      } catch (ApiException e) {
+        respond(context, exchange, e.toResponse());
+        return;
+      }
     }
     exchange.body().release();
     server.pendingRequestCount.decrementAndGet();
@@ -282,7 +289,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                   CorsPolicy.addHeaders(response, allowedOrigin),
                   isChunkable,
                   keepAlive)
-              .addListener(_ -> readers.release(1));
+              .addListener(_ -> readers.release(exchange.user()));
     } else {
       scheduleClose(context, server.limits.idleTimeout());
       sent = sendComplete(context, EventStreams.adaptError(head, response), keepAlive);
@@ -354,6 +361,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (receiving != null) {
       receiving.body().release();
       receiving = null;
+    }
+  }
+
+  private void releaseConnectionPermit() {
+    if (permitUser != null) {
+      server.authorizedConnections.release(permitUser);
+      permitUser = null;
     }
   }
 

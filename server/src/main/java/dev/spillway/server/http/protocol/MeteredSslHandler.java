@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.ssl.SslHandler;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLEngine;
 
 /** Netty's TLS handler, with an estimate of the input that it and its engine hold. */
@@ -13,8 +14,8 @@ final class MeteredSslHandler extends SslHandler {
 
   private long receivedBytes;
 
-  MeteredSslHandler(SSLEngine engine) {
-    super(engine);
+  MeteredSslHandler(SSLEngine engine, Executor handshakeExecutor) {
+    super(engine, handshakeExecutor);
   }
 
   @Override

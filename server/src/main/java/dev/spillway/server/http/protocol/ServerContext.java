@@ -15,8 +15,9 @@ public final class ServerContext {
   final HttpLimits limits;
   final Executor virtualThreads;
   final ConnectionTable connections;
-  final Quota streamedResponses;
-  final Quota eventStreams;
+  final FairQuota authorizedConnections;
+  final FairQuota streamedResponses;
+  final FairQuota eventStreams;
   final Quota largeBuffers;
   final Quota bodyBytes;
   final AtomicInteger pendingRequestCount = new AtomicInteger();
@@ -37,8 +38,10 @@ public final class ServerContext {
     this.limits = limits;
     this.virtualThreads = virtualThreads;
     connections = new ConnectionTable(limits, eventLoopCount);
-    streamedResponses = new Quota(limits.maxStreamedResponses());
-    eventStreams = new Quota(limits.computeMaxEventStreams());
+    authorizedConnections = new FairQuota(limits.maxConnections(), "HTTP connections");
+    streamedResponses =
+        new FairQuota(limits.maxStreamedResponses(), "concurrent readers of results");
+    eventStreams = new FairQuota(limits.computeMaxEventStreams(), "event streams");
     largeBuffers = new Quota(2 * limits.maxStreamedResponses());
     bodyBytes = new Quota(limits.maxBufferedBodyBytes());
     responses =

@@ -13,10 +13,12 @@ import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.cluster.CatalogLookup;
 import dev.spillway.server.http.protocol.AccessControl;
 import dev.spillway.server.http.protocol.ApiException;
+import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
 import dev.spillway.server.http.protocol.Request;
 import dev.spillway.server.http.protocol.Response;
 import dev.spillway.server.http.protocol.SharedRead;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -43,6 +45,10 @@ public final class ResultsApi {
   private static final int MAX_RECENT_ROWS = 10_000;
 
   private record ViewState(WindowRange range, StreamGaps gaps) {}
+
+  /** The first window is read before the headers, so that its failure can have a status. */
+  private record Listing(
+      WindowRange range, List<Window> windows, Optional<WindowWriter.PreparedWindow> firstWindow) {}
 
   private final NodeService node;
   private final ResultStreams results;
@@ -83,13 +89,15 @@ public final class ResultsApi {
 
   public Response getLatestWindow(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
-    WindowPage page = listWindows(view, loadState(view).range().endMillis() - 1, 1);
-    if (page.windows().isEmpty()) {
-      throw new ApiException(
-          404, "no_window", "view " + view.name() + " has no complete window yet");
-    }
-    WindowWriter.PreparedWindow window = prepareFirstWindow(view, writer, page);
+    WindowWriter writer = createWriter(request, view);
+    long endMillis = loadState(view).range().endMillis();
+    WindowWriter.PreparedWindow window =
+        listReadableWindows(view, writer, endMillis - 1, Long.MAX_VALUE, 1)
+            .firstWindow()
+            .orElseThrow(
+                () ->
+                    new ApiException(
+                        404, "no_window", "view " + view.name() + " has no complete window yet"));
     return Response.ofStream(
         Response.JSON_TYPE,
         output -> {
@@ -100,7 +108,7 @@ public final class ResultsApi {
 
   public Response getWindows(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
+    WindowWriter writer = createWriter(request, view);
     long fromMillis = request.findTimeParameter("from").orElse(0L);
     long toMillis = request.findTimeParameter("to").orElse(Long.MAX_VALUE);
     if (toMillis < fromMillis) {
@@ -110,16 +118,12 @@ public final class ResultsApi {
         request
             .findIntParameter("max_windows", 1, MAX_WINDOWS_PER_PAGE)
             .orElse(MAX_WINDOWS_PER_PAGE);
-    WindowPage page = listWindows(view, fromMillis, maxWindowCount + 1);
-    List<Window> windows =
-        page.windows().stream().filter(window -> window.startMillis() < toMillis).toList();
-    boolean hasMore = windows.size() > maxWindowCount;
+    Listing listing = listReadableWindows(view, writer, fromMillis, toMillis, maxWindowCount + 1);
     ObjectNode header =
         Json.createObject()
             .put("view", view.name())
-            .put("retained_from", Json.formatTime(page.range().startMillis()))
-            .put("published_to", Json.formatTime(page.range().endMillis()))
-            .put("next_from", hasMore ? Json.formatTime(windows.getLast().startMillis()) : null);
+            .put("retained_from", Json.formatTime(listing.range().startMillis()))
+            .put("published_to", Json.formatTime(listing.range().endMillis()));
     ArrayNode lostHistory = header.putArray("lost_history");
     for (LostHistory.Interval lost : loadState(view).gaps().listIntervals(fromMillis, toMillis)) {
       lostHistory
@@ -127,28 +131,55 @@ public final class ResultsApi {
           .put("from", Json.formatTime(lost.startMillis()))
           .put("to", Json.formatTime(lost.endMillis()));
     }
-    if (!windows.isEmpty()) {
-      // Only the first window can fail with a status. A later one closes the connection.
-      var _ = prepareFirstWindow(view, writer, page);
-    }
     return Response.ofStream(
         Response.JSON_TYPE,
         output -> {
           output.write(Json.encodeWithOpenArray(header, "windows"));
-          for (int i = 0; i < Math.min(windows.size(), maxWindowCount); i++) {
-            output.write(i == 0 ? "" : ",");
-            writer.prepareWindow(windows.get(i), page.range()).writeTo(output);
-          }
-          output.write("]}\n");
+          int count = writeWindows(writer, listing, maxWindowCount, output);
+          String nextFrom =
+              count < listing.windows().size()
+                  ? '"' + Json.formatTime(listing.windows().get(count).startMillis()) + '"'
+                  : "null";
+          output.write("],\"next_from\":" + nextFrom + "}\n");
         });
   }
 
-  private WindowWriter.PreparedWindow prepareFirstWindow(
-      ViewDefinition view, WindowWriter writer, WindowPage page) {
-    try {
-      return writer.prepareWindow(page.windows().getFirst(), page.range());
-    } catch (NoSuchElementException e) {
-      throw Subscription.explainMissingWindow(node.getCluster(), view.id());
+  /** Returns the number of written windows. One that retention has deleted ends the page. */
+  private static int writeWindows(
+      WindowWriter writer, Listing listing, int maxCount, BodyOutput output)
+      throws IOException, InterruptedException {
+    int count = 0;
+    Optional<WindowWriter.PreparedWindow> next = listing.firstWindow();
+    while (next.isPresent()) {
+      output.write(count == 0 ? "" : ",");
+      next.get().writeTo(output);
+      next =
+          ++count < Math.min(maxCount, listing.windows().size())
+              ? writer.prepareIfRetained(listing.windows().get(count), listing.range())
+              : Optional.empty();
+    }
+    return count;
+  }
+
+  /** Lists again if retention deletes the first window before its rows are read. */
+  private Listing listReadableWindows(
+      ViewDefinition view, WindowWriter writer, long fromMillis, long toMillis, int limit) {
+    Window missingWindow = null;
+    while (true) {
+      WindowPage page = awaitViewRead(view, results.listWindows(view.id(), fromMillis, limit));
+      List<Window> windows =
+          page.windows().stream().filter(window -> window.startMillis() < toMillis).toList();
+      if (windows.isEmpty()) {
+        return new Listing(page.range(), windows, Optional.empty());
+      }
+      if (windows.getFirst().equals(missingWindow)) {
+        throw Subscription.explainMissingWindow(node.getCluster(), view.id());
+      }
+      var firstWindow = writer.prepareIfRetained(windows.getFirst(), page.range());
+      if (firstWindow.isPresent()) {
+        return new Listing(page.range(), windows, firstWindow);
+      }
+      missingWindow = windows.getFirst();
     }
   }
 
@@ -178,7 +209,7 @@ public final class ResultsApi {
 
   private WindowCursor openWindowCursor(Request request) {
     ViewDefinition view = getView(request);
-    WindowWriter writer = new WindowWriter(cache, view, parseQuery(request, view));
+    WindowWriter writer = createWriter(request, view);
     ViewState state = loadState(view);
     WindowRange range = state.range();
     StreamGaps gaps = state.gaps();
@@ -187,7 +218,8 @@ public final class ResultsApi {
     Optional<EventId> lastId = EventId.findResumePosition(request, view.id());
     lastId.ifPresent(id -> gaps.checkWindowPosition(id.position(), id.sinceMillis()));
     Optional<Long> position = lastId.map(EventId::position);
-    if (position.isEmpty() && isFromEarliest(request)) {
+    boolean isFromEarliest = position.isEmpty() && isFromEarliest(request);
+    if (isFromEarliest) {
       position = Optional.of(range.startMillis());
     } else if (position.isEmpty()) {
       position = request.findTimeParameter("from");
@@ -200,9 +232,11 @@ public final class ResultsApi {
         writer,
         previous -> {
           Subscription.checkUnexpired(request.getUser());
-          return previous.updateDefinition(node.getCluster().catalog(), request);
+          return previous.updateDefinition(
+              node.getCluster().catalog(), current -> createWriter(request, current));
         },
         isByEventTime ? startMillis : gaps.skipLostTime(startMillis),
+        isFromEarliest,
         range);
   }
 
@@ -241,10 +275,6 @@ public final class ResultsApi {
     return CatalogLookup.getView(node.getCluster(), request);
   }
 
-  private WindowPage listWindows(ViewDefinition view, long fromMillis, int limit) {
-    return awaitViewRead(view, results.listWindows(view.id(), fromMillis, limit));
-  }
-
   private ViewState loadState(ViewDefinition view) {
     return awaitViewRead(view, viewStates.computeIfAbsent(view.id(), this::createStateRead).read());
   }
@@ -270,10 +300,9 @@ public final class ResultsApi {
   }
 
   /** A top-k that has replaced a keyed view is stored by partition, not by rank. */
-  private RowQuery parseQuery(Request request, ViewDefinition view) {
+  private WindowWriter createWriter(Request request, ViewDefinition view) {
     RowQuery query = RowQuery.parse(request, view);
-    return node.getCluster().partitionCounts().getOrDefault(view.id(), 1) > 1
-        ? query.withRankOrder(view)
-        : query;
+    boolean isPartitioned = node.getCluster().partitionCounts().getOrDefault(view.id(), 1) > 1;
+    return new WindowWriter(cache, view, isPartitioned ? query.withRankOrder(view) : query);
   }
 }

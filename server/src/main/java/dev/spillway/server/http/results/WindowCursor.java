@@ -27,6 +27,9 @@ final class WindowCursor implements Subscription.Cursor {
   /** A time in the next window. */
   private long nextStartMillis;
 
+  /** Whether the next window is whichever is the oldest retained one. */
+  private boolean isAtEarliest;
+
   /** The end of the published windows at the latest listing. */
   private long publishedMillis;
 
@@ -37,12 +40,14 @@ final class WindowCursor implements Subscription.Cursor {
       WindowWriter writer,
       UnaryOperator<WindowWriter> writerUpdate,
       long nextStartMillis,
+      boolean isAtEarliest,
       WindowRange retained) {
     this.viewId = viewId;
     this.historyId = historyId;
     this.writer = writer;
     this.writerUpdate = writerUpdate;
     this.nextStartMillis = nextStartMillis;
+    this.isAtEarliest = isAtEarliest && retained.startMillis() < retained.endMillis();
     checkRetained(retained);
   }
 
@@ -55,15 +60,25 @@ final class WindowCursor implements Subscription.Cursor {
   public boolean writeEvents(PublicationFeed.Snapshot snapshot, BodyOutput output)
       throws IOException, InterruptedException {
     WindowPage page = snapshot.listWindows(nextStartMillis);
+    if (isAtEarliest) {
+      nextStartMillis = Math.max(nextStartMillis, page.range().startMillis());
+    }
     checkRetained(page.range());
     publishedMillis = page.range().endMillis();
     for (Window window : page.windows()) {
       writer = writerUpdate.apply(writer);
-      WindowWriter.PreparedWindow prepared = writer.prepareWindow(window, page.range());
+      Optional<WindowWriter.PreparedWindow> prepared =
+          isAtEarliest
+              ? writer.prepareIfRetained(window, page.range())
+              : Optional.of(writer.prepareWindow(window, page.range()));
       nextStartMillis = window.endMillis();
+      if (prepared.isEmpty()) {
+        continue;
+      }
+      isAtEarliest = false;
       output.write(formatEventStart(window));
       try {
-        prepared.writeTo(output);
+        prepared.get().writeTo(output);
       } catch (RuntimeException e) {
         // Any further line would terminate the truncated event, so the connection must close.
         throw new IOException("the rows of a partly sent window are no longer readable", e);
@@ -98,6 +113,7 @@ final class WindowCursor implements Subscription.Cursor {
       return false;
     }
     nextStartMillis = window.endMillis();
+    isAtEarliest = false;
     return true;
   }
 

@@ -9,13 +9,14 @@ import dev.spillway.server.api.ResultStreams.Window;
 import dev.spillway.server.api.ResultStreams.WindowRange;
 import dev.spillway.server.http.protocol.BodyOutput;
 import dev.spillway.server.http.protocol.Json;
-import dev.spillway.server.http.protocol.Request;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,7 +113,7 @@ final class WindowWriter {
 
   /** Returns a writer for the current definition of the view, if it has been replaced. */
   @SuppressWarnings("ReferenceEquality") // equals would compare whole plans for each window
-  WindowWriter updateDefinition(Catalog catalog, Request request) {
+  WindowWriter updateDefinition(Catalog catalog, Function<ViewDefinition, WindowWriter> factory) {
     if (catalog == checkedCatalog) {
       return this;
     }
@@ -120,7 +121,7 @@ final class WindowWriter {
         catalog
             .findView(view.name())
             .filter(current -> current != view && current.id() == view.id())
-            .map(current -> new WindowWriter(cache, current, RowQuery.parse(request, current)))
+            .map(factory)
             .orElse(this);
     writer.checkedCatalog = catalog;
     return writer;
@@ -133,6 +134,15 @@ final class WindowWriter {
   /** Reads the first page, or sorts, so that most failures come before any byte is sent. */
   PreparedWindow prepareWindow(Window window, WindowRange published) {
     return new PreparedWindow(window, published);
+  }
+
+  /** As {@link #prepareWindow}, but returns nothing if the window was deleted after its listing. */
+  Optional<PreparedWindow> prepareIfRetained(Window window, WindowRange published) {
+    try {
+      return Optional.of(prepareWindow(window, published));
+    } catch (NoSuchElementException _) {
+      return Optional.empty();
+    }
   }
 
   /** A window that is ready to be written once. */

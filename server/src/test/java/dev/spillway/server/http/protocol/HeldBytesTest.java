@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.util.concurrent.ImmediateExecutor;
 import java.security.NoSuchAlgorithmException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -16,7 +17,7 @@ class HeldBytesTest {
   void partialTlsRecordDoesNotRetainTheReadBuffer() throws NoSuchAlgorithmException {
     SSLEngine engine = SSLContext.getDefault().createSSLEngine();
     engine.setUseClientMode(false);
-    var handler = new MeteredSslHandler(engine);
+    var handler = new MeteredSslHandler(engine, ImmediateExecutor.INSTANCE);
     var channel = new EmbeddedChannel(handler);
     // The first 1,000 bytes of a handshake record with a length of 8,000.
     ByteBuf readBuffer =

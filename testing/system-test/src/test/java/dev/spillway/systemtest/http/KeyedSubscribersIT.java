@@ -36,6 +36,7 @@ class KeyedSubscribersIT {
                 .withSetting(
                     "security.jwt-secret-file",
                     Files.writeString(directory.resolve("jwt-secret"), secret))
+                .withSetting("security.allow-anonymous", true)
                 .withSetting("router.forced-workers", 1)
                 .start();
         LoadRun run = LoadRun.start(spec, cluster.getTarget(), options)) {

@@ -182,7 +182,10 @@ class KeyedTableIT {
     assertThat(
             cluster
                 .sendWithRetries(
-                    cluster.createRequest(0, "/v1/tables/products/rows?key.id=7").DELETE())
+                    cluster
+                        .createRequest(0, "/v1/tables/products/rows?key.id=7")
+                        .header("Idempotency-Key", "delete-7")
+                        .DELETE())
                 .statusCode())
         .isEqualTo(200);
     expectedRows.put(1, formatRow(1, "é"));
