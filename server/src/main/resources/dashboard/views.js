@@ -43,8 +43,8 @@ class ViewCard {
   #requestCount = 0;
   #isLoading = false;
   #windowEndMillis = Infinity;
+  #windowMark = "";
   #badge = createElement("span", "badge warning");
-  #windowBadge = createElement("span", "badge error");
   #keyInput = createElement("input", "");
   #caption = createElement("p", "caption");
   #body = createElement("div", "scrollable");
@@ -70,7 +70,7 @@ class ViewCard {
       }
     });
     this.#addClickListener(onSelectKey);
-    const header = createElement("div", "view-header", heading, this.#windowBadge, this.#badge, this.#keyInput);
+    const header = createElement("div", "view-header", heading, this.#badge, this.#keyInput);
     this.element = createElement("article", "card", header, this.#caption, this.#body);
     this.element.dataset.view = view.name;
   }
@@ -79,12 +79,16 @@ class ViewCard {
   poll(nowMillis) {
     const isOutdated = nowMillis - this.#windowEndMillis > this.#view.window_ms + MAX_OVERDUE_MILLIS;
     this.#body.classList.toggle("stale", isOutdated);
-    const label = isOutdated ? "not current" : "";
-    updateText(this.#badge, this.#hasSelection() ? "paused" : label);
+    this.#renderBadge();
     fitTable(this.#body);
     if (!this.#isLoading) {
       void this.#refresh();
     }
+  }
+
+  #renderBadge() {
+    const label = this.#body.classList.contains("stale") ? "not current" : this.#windowMark;
+    updateText(this.#badge, this.#hasSelection() ? "paused" : label);
   }
 
   /** Spaces are part of a string key. @returns {Key | undefined} the first key column, unless the box is empty */
@@ -130,12 +134,13 @@ class ViewCard {
     this.#isLoading = false;
     if (typeof result === "string") {
       updateText(this.#caption, "");
-      updateText(this.#windowBadge, "");
+      this.#windowMark = "";
       updateChildren(this.#body, createPlaceholder(result));
     } else if (!this.#hasSelection()) {
       this.#windowEndMillis = Date.parse(result.window_end);
       const isEarlier = this.#windowEndMillis <= Date.parse(this.#view.effective_time);
-      updateText(this.#windowBadge, getWindowMark(result) || (isEarlier ? "earlier definition" : ""));
+      this.#windowMark = getWindowMark(result) || (isEarlier ? "earlier definition" : "");
+      this.#renderBadge();
       updateText(this.#caption, describeWindow(this.#view, result));
       this.#renderRows(result.rows, explainNoRows(this.#view, result));
       fitTable(this.#body);

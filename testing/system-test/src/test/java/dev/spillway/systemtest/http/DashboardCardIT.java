@@ -76,7 +76,7 @@ class DashboardCardIT {
     browser.awaitTexts("#history td.numeric", List.of("1", "1", "1")::equals);
     browser.awaitTexts(
         "#history > .caption", texts -> texts.getFirst().matches("3 rows from [^·]*"));
-    browser.awaitTexts("[data-view=v] .badge", List.of("", "")::equals);
+    browser.awaitTexts("[data-view=v] .badge", List.of("")::equals);
     assertThat(browser.readTexts(CAPTION).getFirst()).matches(".* ending \\d+ \\w+ \\d{4} .*");
   }
 
