@@ -21,6 +21,7 @@ import dev.spillway.engine.aggregate.KeyIndex;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
 import dev.spillway.engine.json.JsonCursor;
+import dev.spillway.engine.json.JsonOutput;
 import dev.spillway.engine.json.KeyDecoder;
 import dev.spillway.engine.json.RowText;
 import dev.spillway.engine.vector.ByteArena;
@@ -123,7 +124,12 @@ class ArchitectureTest {
           "sql",
           List.of(DataException.class, Decimals.class, Timestamps.class, TimeZones.class),
           "server",
-          List.of(DataException.class, KeyDecoder.class, RowText.class),
+          List.of(
+              ByteArena.class,
+              DataException.class,
+              JsonOutput.class,
+              KeyDecoder.class,
+              RowText.class),
           "cli",
           List.of(ByteArena.class, JsonCursor.class, SqlFile.class),
           "worker",

@@ -156,7 +156,8 @@ class DashboardHealthIT {
           cluster
               .createRequest(0, "/v1/retention")
               .header("If-Match", "*")
-              .POST(BodyPublishers.ofString("{\"retention_ms\":10000}")));
+              .POST(BodyPublishers.ofString("{\"retention_ms\":40000}")));
+      // The warning lasts for the last quarter of the retention, and the page asks every 5 s.
       browser.awaitText(
           "#alerts .warning",
           "Consumer group billing is about to lose rows: 1 unread row of totals");
