@@ -40,6 +40,8 @@ An added column adds two aggregates to its state, whose encoding is positional.
 ## Plans of earlier releases
 
 Compiling all views again at an upgrade would restart the state of those that a fix of the planner changes, without a script. `PlanReconciliation` takes a new plan only if the state continues, and otherwise logs the view.
+At first, such a view got the new plan as soon as a script stated it. A tester then applied an unchanged SQL file after the upgrade, and six of nine views lost their totals. `PlanLevels` now compiles such a view, and its readers, at level 1 while that keeps the state. The price is that its wrong results last until its aggregate changes.
+
 I expected many harmless differences between the plans of 0.6.0 and today's. Among 59 views there was none.
 
 ## The check

@@ -8,6 +8,6 @@ A new view omitted one column of a join with a deduplication, and published 700 
 
 **Fix.** From feature level 2, such a scan gets the aggregates of its upstream view. At every level, a reader whose copy has no source is refused. A reader of a view whose restart is scheduled now starts with that restart, not before it.
 
-**Test.** `DependentViewTest.readerOfSomeColumnsHasTheAggregatesOfAnInnerDeduplication`; `ScriptSequenceTest` for the start.
+**Test.** `DependentViewTest.readerOfSomeColumnsHasTheAggregatesOfAnInnerDeduplication`; `DerivedInputTest.newReaderStartsWithTheScheduledRestartOfItsUpstreamView`.
 
 **Cost.** The reader stores the columns that it omits.

@@ -8,6 +8,6 @@ One script added a join, and another corrected an alias before that took effect.
 
 **Fix.** `StateContinuity` compares the whole view with one earlier version of it, and takes all starts from that one. It applies from feature level 2.
 
-**Test.** `ScriptSequenceTest`.
+**Test.** `DerivedInputTest.secondReplacementWithinAStepRestartsBothSidesOfANewJoin`.
 
 **Cost.** None.

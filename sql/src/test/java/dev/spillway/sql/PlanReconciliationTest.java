@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Views whose stored text an earlier release has compiled to another plan. */
@@ -112,6 +113,38 @@ class PlanReconciliationTest {
             hasRunningState
                 ? new PlanReconciliation.Result(stored, List.of("hosts"))
                 : new PlanReconciliation.Result(corrected, List.of()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          "" | MAX(window_start)
+          , INTERVAL -'5:30' HOUR TO MINUTE | MAX(name)
+          """)
+  void viewOfLevel1KeepsItsStateUntilItsAggregateChanges(String offset, String aggregate) {
+    String view =
+        """
+        CREATE OR REPLACE VIEW flagged AS SELECT COUNT(*) AS c, %s AS m
+        FROM TABLE(CUMULATE(TABLE orders, DESCRIPTOR(t), INTERVAL '1' SECOND, INTERVAL '1' DAY %s))
+        GROUP BY window_start, window_end"""
+            .formatted(aggregate, offset);
+    String script = TABLE.formatted("") + view;
+    Catalog stored = LEVEL_1_PLANNER.apply(Catalog.EMPTY, script);
+    String otherAggregate = script.replace("COUNT(*)", "COUNT(name)");
+
+    assertThat(PLANNER.apply(Catalog.EMPTY, script)).isNotEqualTo(stored);
+    assertThat(PLANNER.applyIdempotently(stored, script)).isEqualTo(stored);
+    for (String change :
+        List.of(view + " HAVING COUNT(*) > 1", READER, TABLE.formatted("unused INT,"))) {
+      assertThat(PLANNER.apply(stored, change))
+          .as(change)
+          .isEqualTo(LEVEL_1_PLANNER.apply(stored, change));
+    }
+    assertThat(PLANNER.apply(stored, otherAggregate))
+        .isEqualTo(PLANNER.apply(Catalog.EMPTY, otherAggregate));
   }
 
   private static Catalog planOutdatedView(String plannedCondition, String storedCondition) {

@@ -100,7 +100,7 @@ final class StoredPlans {
     PlanReconciliation.Result result = PlanReconciliation.reconcileCatalog(planner, stored);
     if (!result.outdatedNames().isEmpty()) {
       LOG.warn(
-          "The views {} keep the plans of an earlier release, because their texts now compile to other results. CREATE OR REPLACE VIEW applies a text, and may restart its running state",
+          "The views {} keep the plans of an earlier release, because their texts now compile to other results. One with running state gets a corrected plan with the next replacement that changes its aggregate, and any other with CREATE OR REPLACE VIEW",
           result.outdatedNames());
     }
     return !result.catalog().equals(stored);

@@ -64,7 +64,7 @@ public final class CatalogEditor {
   private final List<NamedQuery> queries;
   private final ViewGraph viewGraph = new ViewGraph();
 
-  private final ViewCompiler compiler;
+  private final PlanLevels levels;
 
   /** By view name, the tables against which the view was compiled. */
   private final Map<String, List<TableDefinition>> boundTables = new HashMap<>();
@@ -94,7 +94,7 @@ public final class CatalogEditor {
   public CatalogEditor(UserFunctions userFunctions, Catalog initial, boolean isIdempotent) {
     this.userFunctions = userFunctions;
     this.initial = initial;
-    compiler = new ViewCompiler(userFunctions);
+    levels = new PlanLevels(userFunctions, viewGraph, initial);
     this.isIdempotent = isIdempotent;
     tables = new ArrayList<>(initial.tables());
     views = new ArrayList<>(initial.views());
@@ -127,7 +127,7 @@ public final class CatalogEditor {
                 .formatted(table.name()));
       }
     }
-    ViewUpdater updater = new ViewUpdater(compiler, viewGraph, initial, statedViewNames);
+    ViewUpdater updater = new ViewUpdater(levels, viewGraph, initial, statedViewNames);
     retainDeduplicatedColumns(updater);
     Catalog edited = getCatalog();
     Set<String> outdatedNames = collectOutdatedViews();
@@ -282,7 +282,9 @@ public final class CatalogEditor {
     if (keepsExisting && exists) {
       return;
     }
-    QueryBinder.BoundQuery query = new QueryBinder(catalog, userFunctions).bindView(name, parsed);
+    ViewCompiler compiler = levels.selectCompiler(name, sql, catalog);
+    QueryBinder.BoundQuery query =
+        new QueryBinder(catalog, compiler.userFunctions()).bindView(name, parsed);
     checkNoConflict(statement, "table", catalog.findTable(name).isPresent());
     checkNoConflict(statement, "view", exists && !mayReplace);
     if (query.isPublished()) {
@@ -346,6 +348,7 @@ public final class CatalogEditor {
         .forEach(table -> names.addAll(viewGraph.listReaders(catalog, table.name())));
     createdFunctionNames.forEach(name -> names.addAll(viewGraph.listCallers(catalog, name)));
     names.addAll(viewGraph.collectDownstream(catalog, names));
+    ViewCompiler compiler = new ViewCompiler(userFunctions);
     queries.replaceAll(
         query ->
             names.contains(query.name())
@@ -361,6 +364,7 @@ public final class CatalogEditor {
           updater.findTextWithSameColumns(view, findChanges(view, catalog, Set.of()), catalog);
       if (sql.isPresent()) {
         List<TableDefinition> bound = Objects.requireNonNull(boundTables.get(view.name()));
+        ViewCompiler compiler = levels.selectCompiler(view.name(), sql.get(), catalog);
         addView(compiler.recompileView(view.withIdentity(view.id(), sql.get()), catalog), catalog);
         // The added columns are still checked for names that the view uses.
         boundTables.put(view.name(), bound);

@@ -43,11 +43,15 @@ public record ViewCompiler(UserFunctions userFunctions) {
   }
 
   ViewDefinition recompileView(ViewDefinition view, Catalog catalog) {
-    QueryBinder.BoundQuery query = bindText(view.name(), view.sql(), catalog);
+    return compileText(view.name(), view.sql(), catalog).withIdentity(view.id(), view.sql());
+  }
+
+  private ViewDefinition compileText(String name, String sql, Catalog catalog) {
+    QueryBinder.BoundQuery query = bindText(name, sql, catalog);
     if (!query.isPublished()) {
       throw new SqlException("it would have no aggregate, and so no rows to publish");
     }
-    return createView(query, view.name(), view.sql(), catalog).withIdentity(view.id(), view.sql());
+    return createView(query, name, sql, catalog);
   }
 
   ViewDefinition createView(
@@ -149,9 +153,14 @@ public record ViewCompiler(UserFunctions userFunctions) {
 
   /** Returns what the text of {@code view} compiles to. The result has a budget of its own. */
   Optional<ViewDefinition> tryCompile(ViewDefinition view, Catalog catalog) {
+    return tryCompileText(view.name(), view.sql(), catalog)
+        .map(compiled -> compiled.withIdentity(view.id(), view.sql()));
+  }
+
+  Optional<ViewDefinition> tryCompileText(String name, String sql, Catalog catalog) {
     PlanningBudget.checkTime();
     try {
-      return Optional.of(PlanningBudget.run(() -> recompileView(view, catalog)));
+      return Optional.of(PlanningBudget.run(() -> compileText(name, sql, catalog)));
     } catch (SqlException e) {
       return Optional.empty();
     }

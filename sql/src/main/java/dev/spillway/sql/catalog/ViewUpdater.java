@@ -22,7 +22,7 @@ import java.util.Set;
  * view, and a script that would need its text is refused.
  */
 final class ViewUpdater {
-  private final ViewCompiler compiler;
+  private final PlanLevels levels;
   private final ViewGraph graph;
   private final Catalog initial;
 
@@ -40,8 +40,8 @@ final class ViewUpdater {
    */
   record Changes(List<TableDefinition> tables, boolean isUpstreamReplaced) {}
 
-  ViewUpdater(ViewCompiler compiler, ViewGraph graph, Catalog initial, Set<String> statedNames) {
-    this.compiler = compiler;
+  ViewUpdater(PlanLevels levels, ViewGraph graph, Catalog initial, Set<String> statedNames) {
+    this.levels = levels;
     this.graph = graph;
     this.initial = initial;
     this.statedNames = statedNames;
@@ -73,8 +73,9 @@ final class ViewUpdater {
   private boolean canContinue(ViewDefinition running, String sql, Catalog catalog) {
     Optional<ViewDefinition> rebound = ColumnBindings.tryRebindView(running, initial, catalog);
     return rebound.isPresent()
-        && compiler
-            .tryCompile(running.withIdentity(running.id(), sql), catalog)
+        && levels
+            .selectCompiler(running.name(), sql, catalog)
+            .tryCompileText(running.name(), sql, catalog)
             .filter(compiled -> PlanComparison.canContinueState(rebound.get(), compiled))
             .isPresent();
   }
@@ -85,6 +86,7 @@ final class ViewUpdater {
     if (changes.tables.isEmpty() && !changes.isUpstreamReplaced && hasFunctions) {
       return view;
     }
+    ViewCompiler compiler = selectCompiler(view, catalog);
     for (TableDefinition bound : changes.tables) {
       compiler.checkAddedColumns(view, bound, catalog, graph.readsView(catalog, view.sql()));
     }
@@ -122,7 +124,7 @@ final class ViewUpdater {
     ViewDefinition running = initial.findView(view.id()).orElseThrow();
     ViewDefinition before;
     try {
-      before = compiler.recompileView(running, initial);
+      before = selectCompiler(running, initial).recompileView(running, initial);
     } catch (SqlException e) {
       throw new SqlException("its stored text no longer compiles: " + e.getReason());
     }
@@ -159,10 +161,15 @@ final class ViewUpdater {
     }
   }
 
+  private ViewCompiler selectCompiler(ViewDefinition view, Catalog catalog) {
+    return levels.selectCompiler(view.name(), view.sql(), catalog);
+  }
+
   private boolean isOutdated(String viewName) {
     ViewDefinition running = initial.findView(viewName).orElseThrow();
     return initialPlans
-        .computeIfAbsent(viewName, _ -> compiler.tryCompile(running, initial))
+        .computeIfAbsent(
+            viewName, _ -> selectCompiler(running, initial).tryCompile(running, initial))
         .filter(compiled -> PlanComparison.isEquivalent(running, compiled))
         .isEmpty();
   }

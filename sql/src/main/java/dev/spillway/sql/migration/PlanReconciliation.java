@@ -25,7 +25,7 @@ import java.util.stream.Stream;
  *
  * <p>A view gets the plan of its text if that text still means what it did, and the view keeps its
  * running state. If the text has changed its meaning, as a pattern of release 0.6.0 has, the text
- * is rewritten instead. Any other view stays as it is, until a script replaces it.
+ * is rewritten instead. Any other view keeps its plan.
  */
 public final class PlanReconciliation {
   private final SqlPlanner planner;
@@ -34,7 +34,7 @@ public final class PlanReconciliation {
   private Catalog catalog;
   private int nextId;
 
-  /** {@code outdatedNames} are the views whose text does not compile to their plan. */
+  /** {@code outdatedNames} are the views that keep a plan of an earlier level or release. */
   public record Result(Catalog catalog, List<String> outdatedNames) {}
 
   private PlanReconciliation(SqlPlanner planner, Catalog stored) {
@@ -54,24 +54,35 @@ public final class PlanReconciliation {
     if (compilesToPlan(planner, stored.sql(), stored)) {
       return;
     }
-    Optional<ViewDefinition> replacement =
-        findEquivalentText(stored).stream()
-            .flatMap(sql -> Stream.of(sql, ViewTexts.selectColumns(sql, stored)))
-            .flatMap(sql -> tryCompile(planner, sql, stored).stream())
-            .filter(view -> listWindows(view).equals(listWindows(stored)))
-            .filter(view -> PlanComparison.canContinueState(stored, view))
-            .findFirst()
-            .map(view -> InnerViewIds.assignIds(view, Optional.of(stored), () -> nextId++));
-    if (replacement.isEmpty()) {
+    Optional<ViewDefinition> corrected = findReplacement(planner, stored);
+    if (corrected.isEmpty()) {
       outdatedNames.add(stored.name());
-      return;
     }
+    corrected
+        .or(
+            () ->
+                findReplacement(previousPlanner, stored)
+                    .filter(view -> !view.sql().equals(stored.sql())))
+        .ifPresent(
+            view -> replaceView(InnerViewIds.assignIds(view, Optional.of(stored), () -> nextId++)));
+  }
+
+  private Optional<ViewDefinition> findReplacement(SqlPlanner compiler, ViewDefinition stored) {
+    return findEquivalentText(stored).stream()
+        .flatMap(sql -> Stream.of(sql, ViewTexts.selectColumns(sql, stored)))
+        .flatMap(sql -> tryCompile(compiler, sql, stored).stream())
+        .filter(view -> listWindows(view).equals(listWindows(stored)))
+        .filter(view -> PlanComparison.canContinueState(stored, view))
+        .findFirst();
+  }
+
+  private void replaceView(ViewDefinition replacement) {
     catalog =
         new Catalog(
             nextId,
             catalog.tables(),
             catalog.views().stream()
-                .map(view -> view.id() == stored.id() ? replacement.get() : view)
+                .map(view -> view.id() == replacement.id() ? replacement : view)
                 .toList(),
             catalog.functions(),
             catalog.queries());

@@ -218,6 +218,38 @@ class DerivedInputTest {
     assertThat(listWindows()).containsExactly("3 to 4: 1", "3 to 5: 1");
   }
 
+  @Test
+  void newReaderStartsWithTheScheduledRestartOfItsUpstreamView() {
+    Window window = new Window(Window.Kind.HOP, 20_000, 10_000, 0);
+    Expression filter = new Expression.Literal(Expression.Literal.TRUE.type(), false);
+    sequencer.setViews(createScan(LEFT_ID, window, Expression.Literal.TRUE));
+    runSeconds(1);
+    ViewDefinition upstream = createScan(LEFT_ID, window, filter);
+
+    sequencer.setViews(
+        createScan(VIEW_ID, window, filter)
+            .withShape(new ViewShape.Aggregation(Optional.of(upstream.name()))),
+        upstream);
+
+    assertThat(sequencer.state.getWindows().findDefinitionStart(VIEW_ID))
+        .contains(START_MILLIS + 10_000);
+  }
+
+  @Test
+  void secondReplacementWithinAStepRestartsBothSidesOfANewJoin() {
+    sequencer.setViews(
+        derive(SLIDING.toInherited(), createScan(LEFT_ID, SLIDING, Expression.Literal.TRUE)));
+    runSeconds(1);
+    sequencer.append(ProducerKey.ANONYMOUS, 1, 0);
+    ViewDefinition join = createJoin(SLIDING, Expression.Literal.TRUE);
+
+    sequencer.setViews(join);
+    sequencer.setViews(join.withIdentity(VIEW_ID, "corrected"));
+    runSeconds(3);
+
+    assertThat(listWindows()).endsWith("2 to 3: 1", "2 to 4: 1");
+  }
+
   /** Adds a reader at second 3, whose last pane is not committed. Returns its upstream view. */
   private ViewDefinition startReader() {
     ViewDefinition upstream = createScan(LEFT_ID, SLIDING, Expression.Literal.TRUE);
