@@ -21,17 +21,29 @@ final class CopyProgress {
 
   private record Sample(long timeMillis, long endOffset) {}
 
+  /** The table has all records of a source before {@code endOffset}, unless it has lost them. */
+  record Position(long sourceId, int generation, long endOffset) {
+    static final Position NONE = new Position(0, 0, 0);
+  }
+
+  /**
+   * @param copiedMillis 0 if the partition has not been caught up yet
+   * @param position that time is true only for a table that has reached it
+   */
+  record Report(long copiedMillis, Position position) {
+    static final Report NOT_COPIED = new Report(0, Position.NONE);
+  }
+
   private static final class Partition {
     final Deque<Sample> samples = new ArrayDeque<>();
     long readOffset = -1;
-    long sentOffset;
-    long acknowledgedOffset;
+    long unfinishedCount;
+    Position position = Position.NONE;
     long copiedMillis;
 
-    /** The offsets of transaction markers and aborted records are read, but never sent. */
+    /** Transaction markers, aborted records and filtered records never reach the table. */
     boolean isCopied(long endOffset) {
-      return acknowledgedOffset >= endOffset
-          || (readOffset >= endOffset && acknowledgedOffset >= sentOffset);
+      return position.endOffset >= endOffset || (readOffset >= endOffset && unfinishedCount == 0);
     }
   }
 
@@ -48,39 +60,48 @@ final class CopyProgress {
         });
   }
 
+  /** Takes the table's position when the task starts a partition, or a topic of the same name. */
+  synchronized void startPartition(TopicPartition key, Position position) {
+    Partition partition = getPartition(key);
+    partition.position = position;
+    partition.readOffset = -1;
+    partition.samples.clear();
+  }
+
   /**
    * Takes the result of a poll.
    *
-   * @param sentOffsets the offset after the last record that it returns, for the partitions that
-   *     have one
+   * @param recordCounts the records that it returns
    * @param readOffsets the offsets before which all records have been returned
    */
   synchronized void addPoll(
-      Map<TopicPartition, Long> sentOffsets, Map<TopicPartition, Long> readOffsets) {
-    sentOffsets.forEach(
-        (key, offset) -> {
-          Partition partition = getPartition(key);
-          // The offsets of a topic that is created again begin anew.
-          partition.acknowledgedOffset =
-              offset <= partition.sentOffset ? 0 : partition.acknowledgedOffset;
-          partition.sentOffset = offset;
-        });
+      Map<TopicPartition, Long> recordCounts, Map<TopicPartition, Long> readOffsets) {
+    recordCounts.forEach((key, count) -> getPartition(key).unfinishedCount += count);
     readOffsets.forEach((key, offset) -> getPartition(key).readOffset = offset);
   }
 
-  synchronized void acknowledge(TopicPartition key, long offset) {
+  /** Takes a record that the table has stored, and that ends at {@code position}. */
+  synchronized void acknowledge(TopicPartition key, Position position) {
     Partition partition = getPartition(key);
-    partition.acknowledgedOffset = Math.max(partition.acknowledgedOffset, offset + 1);
+    partition.unfinishedCount--;
+    if (position.sourceId == partition.position.sourceId
+        && position.endOffset > partition.position.endOffset) {
+      partition.position = position;
+    }
   }
 
-  /** Returns 0 if the partition has not been caught up yet. */
-  synchronized long getCopiedMillis(TopicPartition key) {
+  /** Takes a record that a transformation has dropped. Earlier ones can still be in flight. */
+  synchronized void skipRecord(TopicPartition key) {
+    getPartition(key).unfinishedCount--;
+  }
+
+  synchronized Report createReport(TopicPartition key) {
     Partition partition = getPartition(key);
     while (!partition.samples.isEmpty()
         && partition.isCopied(partition.samples.getFirst().endOffset)) {
       partition.copiedMillis = partition.samples.removeFirst().timeMillis;
     }
-    return partition.copiedMillis;
+    return new Report(partition.copiedMillis, partition.position);
   }
 
   private Partition getPartition(TopicPartition key) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -42,18 +43,27 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
   private final Admin target;
   private final StartResolver resolver;
   private final UnaryOperator<String> tableNameResolver;
+  private final CopyProgress progress;
+
+  /** By topic, the source's partitions at the last lookup. */
+  private final Map<String, Integer> partitionCounts = new ConcurrentHashMap<>();
+
+  /** By topic, the partitions that its table has been told of. */
+  private final Map<String, Integer> reportedPartitionCounts = new ConcurrentHashMap<>();
 
   KafkaClusters(
       Map<String, Object> consumerSettings,
       Admin source,
       Admin target,
       StartResolver resolver,
-      UnaryOperator<String> tableNameResolver) {
+      UnaryOperator<String> tableNameResolver,
+      CopyProgress progress) {
     this.consumerSettings = consumerSettings;
     this.source = source;
     this.target = target;
     this.resolver = resolver;
     this.tableNameResolver = tableNameResolver;
+    this.progress = progress;
   }
 
   @Override
@@ -67,8 +77,9 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
     Map<String, Uuid> ids = new HashMap<>();
     for (var entry : source.describeTopics(topics).topicNameValues().entrySet()) {
       try {
-        Uuid id = awaitResult(entry.getValue(), "the id of the topic " + entry.getKey()).topicId();
-        ids.put(entry.getKey(), Objects.requireNonNullElse(id, Uuid.ZERO_UUID));
+        var topic = awaitResult(entry.getValue(), "the id of the topic " + entry.getKey());
+        ids.put(entry.getKey(), Objects.requireNonNullElse(topic.topicId(), Uuid.ZERO_UUID));
+        partitionCounts.put(entry.getKey(), topic.partitions().size());
       } catch (RetriableException e) {
         if (!(e.getCause() instanceof UnknownTopicOrPartitionException)) {
           throw e;
@@ -105,6 +116,14 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
                     table,
                     Optional.ofNullable(positions.get(key)),
                     () -> readOffset(partition, OffsetSpec.latest()))));
+    // Before the first record, the watermark must wait for the partitions of all tasks.
+    commitCopiedTimes(topic, Map.of(), 0);
+    starts.forEach(
+        (partition, start) ->
+            progress.startPartition(
+                partition,
+                new CopyProgress.Position(
+                    start.sourceId(), start.generation(), start.requiredOffset())));
     return starts;
   }
 
@@ -139,18 +158,31 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().offset()));
   }
 
-  /** Returns false if the table of {@code topic} does not exist, or has no WATERMARK. */
-  boolean commitCopiedTimes(String topic, Map<TopicPartition, Long> copiedMillisByPartition) {
+  /**
+   * Also reports the partitions of {@code topic} that are new to its table, as not copied. Returns
+   * false if that table does not exist, or has no WATERMARK.
+   */
+  boolean commitCopiedTimes(String topic, Map<TopicPartition, CopyProgress.Report> reports) {
+    return commitCopiedTimes(topic, reports, reportedPartitionCounts.getOrDefault(topic, 0));
+  }
+
+  private boolean commitCopiedTimes(
+      String topic, Map<TopicPartition, CopyProgress.Report> reports, int firstNewIndex) {
     String table = tableNameResolver.apply(topic);
+    int partitionCount = partitionCounts.getOrDefault(topic, 0);
+    Map<TopicPartition, CopyProgress.Report> allReports = new HashMap<>(reports);
+    for (int index = firstNewIndex; index < partitionCount; index++) {
+      allReports.putIfAbsent(new TopicPartition(topic, index), CopyProgress.Report.NOT_COPIED);
+    }
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     // The id omits that of the topic, so that the watermark does not wait for a deleted one.
-    copiedMillisByPartition.forEach(
-        (partition, millis) ->
-            offsets.put(createKey(partition, Uuid.ZERO_UUID), new OffsetAndMetadata(millis)));
+    allReports.forEach(
+        (partition, report) -> offsets.put(createKey(partition, Uuid.ZERO_UUID), encode(report)));
     try {
       awaitResult(
           target.alterConsumerGroupOffsets(GROUP_PREFIX + table, offsets).all(),
           "the watermark of the table " + table);
+      reportedPartitionCounts.put(topic, partitionCount);
       return true;
     } catch (ConnectException e) {
       if (e.getCause() instanceof GroupIdNotFoundException) {
@@ -158,6 +190,13 @@ final class KafkaClusters implements SourceReader.Clusters, AutoCloseable {
       }
       throw e;
     }
+  }
+
+  private static OffsetAndMetadata encode(CopyProgress.Report report) {
+    CopyProgress.Position position = report.position();
+    return new OffsetAndMetadata(
+        report.copiedMillis(),
+        position.sourceId() + "," + position.generation() + "," + position.endOffset());
   }
 
   private TopicPartition createKey(TopicPartition partition, Uuid topicId) {

@@ -32,7 +32,6 @@ final class ProgressReporter implements AutoCloseable {
             thread.setDaemon(true);
             return thread;
           });
-  private boolean isStarted;
 
   ProgressReporter(KafkaClusters clusters, CopyProgress progress, Set<TopicPartition> partitions) {
     this.clusters = clusters;
@@ -40,15 +39,10 @@ final class ProgressReporter implements AutoCloseable {
     partitionsByTopic = partitions.stream().collect(Collectors.groupingBy(TopicPartition::topic));
   }
 
-  /** The first call reports at once, so that a table knows the task before its first record. */
   void start() {
-    if (!isStarted) {
-      reportTopics();
-      isStarted = true;
-      var unused =
-          timer.scheduleWithFixedDelay(
-              this::reportTopics, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    }
+    var unused =
+        timer.scheduleWithFixedDelay(
+            this::reportTopics, INTERVAL_MILLIS, INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   private void reportTopics() {
@@ -70,13 +64,11 @@ final class ProgressReporter implements AutoCloseable {
 
   /** Returns false if the table has no WATERMARK. */
   private boolean tryReport(String topic, List<TopicPartition> partitions) {
-    if (isStarted) {
-      progress.addEndOffsets(System.currentTimeMillis(), clusters.readEndOffsets(partitions));
-    }
+    progress.addEndOffsets(System.currentTimeMillis(), clusters.readEndOffsets(partitions));
     return clusters.commitCopiedTimes(
         topic,
         partitions.stream()
-            .collect(Collectors.toMap(partition -> partition, progress::getCopiedMillis)));
+            .collect(Collectors.toMap(partition -> partition, progress::createReport)));
   }
 
   @Override

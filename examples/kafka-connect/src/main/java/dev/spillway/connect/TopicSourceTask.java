@@ -70,13 +70,15 @@ public final class TopicSourceTask extends SourceTask {
             createAdmin(config, "source."),
             createAdmin(config, "target."),
             resolver,
-            this::getTableName);
+            this::getTableName,
+            progress);
     Set<TopicPartition> partitions =
         config.getList("task.assigned.partitions").stream()
             .map(TopicSourceTask::parsePartition)
             .collect(Collectors.toSet());
     reader = new SourceReader(partitions, clusters, System::nanoTime);
     reporter = new ProgressReporter(clusters, progress, partitions);
+    reporter.start();
   }
 
   private String getTableName(String topic) {
@@ -111,16 +113,15 @@ public final class TopicSourceTask extends SourceTask {
   @Override
   public synchronized List<SourceRecord> poll() throws InterruptedException {
     try {
-      reporter.start();
       List<IdentifiedRecord> records = reader.readRecords(POLL_TIMEOUT);
-      Map<TopicPartition, Long> sentOffsets = new HashMap<>();
-      records.stream()
-          .map(IdentifiedRecord::record)
-          .forEach(
-              record ->
-                  sentOffsets.put(
-                      new TopicPartition(record.topic(), record.partition()), record.offset() + 1));
-      progress.addPoll(sentOffsets, reader.getReadOffsets());
+      progress.addPoll(
+          records.stream()
+              .map(IdentifiedRecord::record)
+              .collect(
+                  Collectors.groupingBy(
+                      record -> new TopicPartition(record.topic(), record.partition()),
+                      Collectors.counting())),
+          reader.getReadOffsets());
       return records.stream().map(this::convertRecord).toList();
     } catch (RetriableException e) {
       // Connect polls again at once.
@@ -136,10 +137,20 @@ public final class TopicSourceTask extends SourceTask {
   @Override
   public void commitRecord(SourceRecord record, RecordMetadata metadata) {
     Map<String, ?> source = record.sourcePartition();
-    progress.acknowledge(
+    var partition =
         new TopicPartition(
-            String.valueOf(source.get("topic")), (int) RecordId.getNumber(source, "partition")),
-        RecordId.parseSourceOffset(record.sourceOffset()).offset());
+            String.valueOf(source.get("topic")), (int) RecordId.getNumber(source, "partition"));
+    if (metadata == null) {
+      progress.skipRecord(partition);
+      return;
+    }
+    Map<String, ?> offset = record.sourceOffset();
+    progress.acknowledge(
+        partition,
+        new CopyProgress.Position(
+            RecordId.getNumber(offset, "source_id"),
+            (int) RecordId.getNumber(offset, "generation"),
+            RecordId.getNumber(offset, "offset") + 1));
   }
 
   private SourceRecord convertRecord(IdentifiedRecord identified) {

@@ -21,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,16 @@ import org.junit.jupiter.api.io.TempDir;
 class KafkaConnectIT {
   private static final int SOURCE_PARTITION_COUNT = KafkaPrograms.PARTITION_COUNT;
   private static final int EVENT_COUNT = 1_200;
+  private static final String EVENT_TIME_SCRIPT =
+      """
+        CREATE TABLE %s (millis BIGINT, event_time AS TO_TIMESTAMP_LTZ(millis, 3),
+          WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND)
+        WITH ('scan.watermark.idle-timeout' = '1s');
+        CREATE VIEW %s AS SELECT window_start, COUNT(*) AS event_count
+        FROM TABLE(TUMBLE(TABLE %1$s, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
+        GROUP BY window_start, window_end;
+        """
+          .formatted(TABLE, VIEW);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -77,22 +88,12 @@ class KafkaConnectIT {
   /** The table's idle timeout passes, and another producer goes on, while the task is stopped. */
   @Test
   void watermarkWaitsForATaskThatLags() throws Exception {
-    String script =
-        """
-        CREATE TABLE %s (millis BIGINT, event_time AS TO_TIMESTAMP_LTZ(millis, 3),
-          WATERMARK FOR event_time AS event_time - INTERVAL '1' SECOND)
-        WITH ('scan.watermark.idle-timeout' = '1s');
-        CREATE VIEW %s AS SELECT window_start, COUNT(*) AS event_count
-        FROM TABLE(TUMBLE(TABLE %1$s, DESCRIPTOR(event_time), INTERVAL '1' SECOND))
-        GROUP BY window_start, window_end;
-        """
-            .formatted(TABLE, VIEW);
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             LocalCluster.builder(directory)
                 .withNodes(1)
-                .withSql(script)
+                .withSql(EVENT_TIME_SCRIPT)
                 .withOptions("--max-workers", "0")
                 .start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
@@ -117,6 +118,46 @@ class KafkaConnectIT {
                         cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") >= 300),
                     "event_count"))
             .isEqualTo(300);
+      }
+    }
+  }
+
+  /** The old task has nothing to copy, so it goes on reporting that it has caught up. */
+  @Test
+  void watermarkOfATableThatIsCreatedAgainWaitsForTheRestartOfTheTask() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .withNodes(1)
+                .withSql(EVENT_TIME_SCRIPT)
+                .withOptions("--max-workers", "0")
+                .start()) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      // The smaller partition is copied first, so its times are far ahead of the other's.
+      try (var producer = EventTable.createProducer(broker, Map.of())) {
+        long nowMillis = System.currentTimeMillis();
+        for (int index = 0; index < 60_000; index++) {
+          String event =
+              "{\"millis\":%d,\"padding\":\"%s\"}"
+                  .formatted(nowMillis - 120_000 + 2L * index, "x".repeat(1000));
+          var _ = producer.send(new ProducerRecord<>(TABLE, index % 10 == 0 ? 0 : 1, null, event));
+        }
+      }
+      Predicate<List<JsonNode>> hasAllEvents =
+          rows -> EventTable.sumMember(rows, "event_count") == 60_000;
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        EventTable.readRows(cluster, VIEW, hasAllEvents);
+        cluster.executeSql(0, "DROP VIEW %s; DROP TABLE %s".formatted(VIEW, TABLE));
+        cluster.executeSql(0, EVENT_TIME_SCRIPT);
+        // A task that has found no table reports again after 5 s.
+        long reportedMillis = System.currentTimeMillis() + 6000;
+        cluster.awaitStatus(_ -> System.currentTimeMillis() > reportedMillis);
+      }
+
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        EventTable.readRows(cluster, VIEW, hasAllEvents);
       }
     }
   }
