@@ -18,8 +18,8 @@ import org.apache.kafka.connect.transforms.Transformation;
  * becomes the 8-byte id of the source partition, which also keeps its records in order. The first
  * header has two 8-byte numbers: the offset after the previous record that this task has sent from
  * that partition, or else the position at which it started; and the record's own offset. Three
- * 4-byte numbers follow: the generation, and the record's leader epoch and checksum. A tombstone
- * has its own key in a second header, because that names the row to delete from a keyed table.
+ * 4-byte numbers follow: the generation, and the record's leader epoch and checksum. The record's
+ * own key is in a second header, because it can name the row to delete from a keyed table.
  */
 public final class AddSourceOffset implements Transformation<SourceRecord> {
   /** "SPILLWAY" in ASCII. */
@@ -55,7 +55,7 @@ public final class AddSourceOffset implements Transformation<SourceRecord> {
     header.putInt(id.leaderEpoch()).putInt((int) id.checksum());
     ConnectHeaders headers = new ConnectHeaders();
     headers.addBytes("offsets", header.array());
-    if (record.value() == null && record.key() instanceof byte[] key) {
+    if (record.key() instanceof byte[] key) {
       headers.addBytes("key", key);
     }
     return record.newRecord(

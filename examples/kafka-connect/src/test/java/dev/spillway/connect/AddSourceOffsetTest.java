@@ -7,6 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AddSourceOffsetTest {
   private final AddSourceOffset transformation = new AddSourceOffset();
@@ -37,14 +40,15 @@ class AddSourceOffsetTest {
     assertThatThrownBy(() -> labelRecord(0)).hasMessageContaining("change a record's topic");
   }
 
-  @Test
-  void tombstoneKeepsItsKeyInAHeader() {
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "{\"op\":\"d\",\"before\":null}")
+  void deletionKeepsItsKeyInAHeader(String value) {
     byte[] key = {'7'};
     var offset = start.createSourceOffset(new RecordId(5, 3, 0));
-    var tombstone = new SourceRecord(sourcePartition, offset, "events", null, key, null, null);
+    var deletion = new SourceRecord(sourcePartition, offset, "events", null, key, null, value);
 
-    assertThat(transformation.apply(tombstone).headers().lastWithName("key").value())
-        .isEqualTo(key);
+    assertThat(transformation.apply(deletion).headers().lastWithName("key").value()).isEqualTo(key);
   }
 
   private long[] labelRecord(long offset) {

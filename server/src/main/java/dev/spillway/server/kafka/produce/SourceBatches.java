@@ -23,7 +23,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
  * partition. That class describes the format.
  */
 final class SourceBatches {
-  /** The offsets, and the key of a tombstone. */
+  /** The offsets, and the record's own key. */
   static final int MAX_HEADER_COUNT = 2;
 
   private static final long MARKER_TIMESTAMP = 0x5350494C4C574159L;
@@ -74,16 +74,16 @@ final class SourceBatches {
     return encodeBatch(batch.tableId(), batch.partition(), batch.key().producerId(), records);
   }
 
-  /** Gives a tombstone its own key, or none. The source's id would name another row to delete. */
+  /** Gives a record its own key, or none. The source's id would name another row to delete. */
   private static SimpleRecord restoreKey(SimpleRecord data) {
     Header[] headers = data.headers();
-    return data.value() != null
-        ? data
-        : new SimpleRecord(
-            data.timestamp(),
-            headers.length > 1 ? headers[1].value() : null,
-            null,
-            new Header[] {headers[0]});
+    return new SimpleRecord(
+        data.timestamp(),
+        headers.length > 1 && headers[1].value() != null
+            ? ByteBuffer.wrap(headers[1].value())
+            : null,
+        data.value(),
+        new Header[] {headers[0]});
   }
 
   private static long parseSourceId(SimpleRecord data) {
@@ -96,8 +96,7 @@ final class SourceBatches {
 
   private static SourceRange parseRange(SimpleRecord data) {
     Header[] headers = data.headers();
-    boolean hasExpectedHeaders =
-        headers.length == 1 || (headers.length == MAX_HEADER_COUNT && data.value() == null);
+    boolean hasExpectedHeaders = headers.length == 1 || headers.length == MAX_HEADER_COUNT;
     byte[] value = hasExpectedHeaders ? headers[0].value() : null;
     if (value != null && value.length == HEADER_BYTES) {
       ByteBuffer header = ByteBuffer.wrap(value);

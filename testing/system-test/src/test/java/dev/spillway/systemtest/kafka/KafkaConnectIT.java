@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -162,6 +163,38 @@ class KafkaConnectIT {
     }
   }
 
+  @Test
+  void watermarkWaitsForAPartitionThatIsAddedToTheTopic() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
+        LocalCluster cluster =
+            LocalCluster.builder(directory)
+                .withNodes(1)
+                .withSql(EVENT_TIME_SCRIPT)
+                .withOptions("--max-workers", "0")
+                .start();
+        Admin admin = Admin.create(Map.of("bootstrap.servers", "127.0.0.1:" + ports.getPort(0)))) {
+      String broker = "127.0.0.1:" + ports.getPort(0);
+      List<String> connectCommand = configureConnect(broker, cluster, ports.getPort(2));
+      sendTimedEvents(broker);
+      try (ClientProcess _ = ClientProcess.start(directory, connectCommand, List.of())) {
+        EventTable.readRows(
+            cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") == 100);
+
+        admin
+            .createPartitions(Map.of(TABLE, NewPartitions.increaseTo(2 * SOURCE_PARTITION_COUNT)))
+            .all()
+            .get();
+        cluster.awaitStatus(
+            status -> status.at("/tables/0/watermark_mode").asText().equals("source"));
+        sendTimedEvents(broker);
+
+        EventTable.readRows(
+            cluster, VIEW, rows -> EventTable.sumMember(rows, "event_count") == 200);
+      }
+    }
+  }
+
   private static void sendTimedEvents(String brokers) {
     try (var producer =
         EventTable.createProducer(brokers, Map.of("max.in.flight.requests.per.connection", 1))) {
@@ -175,7 +208,7 @@ class KafkaConnectIT {
   }
 
   @Test
-  void copiedTombstoneDeletesItsRow() throws Exception {
+  void copiedTombstoneOrDebeziumDeletionDeletesItsRow() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
@@ -188,6 +221,12 @@ class KafkaConnectIT {
       try (var producer = EventTable.createProducer(broker, Map.of())) {
         producer.send(new ProducerRecord<>(TABLE, 0, "1", "{\"id\":1}")).get();
         producer.send(new ProducerRecord<>(TABLE, 0, "1", null)).get();
+        producer.send(new ProducerRecord<>(TABLE, 0, "3", "{\"id\":3}")).get();
+        producer
+            .send(
+                new ProducerRecord<>(
+                    TABLE, 0, "3", "{\"op\":\"d\",\"before\":null,\"after\":null}"))
+            .get();
         producer.send(new ProducerRecord<>(TABLE, 0, "2", "{\"id\":2}")).get();
       }
       String path = "/v1/tables/" + TABLE + "/rows?key.id=";
@@ -199,8 +238,10 @@ class KafkaConnectIT {
             .atMost(LocalCluster.TIMEOUT)
             .until(() -> cluster.send(cluster.createRequest(0, path + 2)).statusCode() == 200);
       }
-      assertThat(cluster.sendWithRetries(cluster.createRequest(0, path + 1)).body())
-          .contains("unknown_row");
+      for (int id : List.of(1, 3)) {
+        assertThat(cluster.sendWithRetries(cluster.createRequest(0, path + id)).body())
+            .contains("unknown_row");
+      }
     }
   }
 
