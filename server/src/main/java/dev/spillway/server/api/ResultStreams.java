@@ -45,8 +45,12 @@ public interface ResultStreams {
     }
   }
 
-  /** The start of the oldest retained window, and the end of the latest one. */
-  record WindowRange(long startMillis, long endMillis) {}
+  /**
+   * The start of the oldest retained window, and the end of the latest one.
+   *
+   * @param hasDeletedRows whether retention has deleted any row of the view
+   */
+  record WindowRange(long startMillis, long endMillis, boolean hasDeletedRows) {}
 
   /**
    * The receipt of one published window.

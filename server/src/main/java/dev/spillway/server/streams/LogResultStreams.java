@@ -26,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads published results from the log's index and chunks. */
@@ -273,8 +274,15 @@ public final class LogResultStreams implements ResultStreams {
     long startMillis = history.flatMap(ResultHistory::findStartMillis).orElse(endMillis);
     windows.removeIf(window -> window.startMillis() < startMillis);
     if (windows.size() >= limit || Math.max(fromMillis, startMillis) >= endMillis) {
+      boolean hasDeletedRows =
+          IntStream.range(0, stream.getPartitionCount())
+              .anyMatch(
+                  partition ->
+                      stream.getStartOffset(partition)
+                          > log.getState().getWindows().getInitialOffset(viewId, partition));
       return CompletableFuture.completedFuture(
-          new WindowPage(new WindowRange(startMillis, endMillis), List.copyOf(windows)));
+          new WindowPage(
+              new WindowRange(startMillis, endMillis, hasDeletedRows), List.copyOf(windows)));
     }
     return index
         .readFromTime(stream, fromMillis)

@@ -36,7 +36,7 @@ final class FakeResults implements ResultStreams {
   private final TreeMap<Long, StoredWindow> windows = new TreeMap<>();
   private final List<String> systemRows = new ArrayList<>();
   private IntConsumer listener = _ -> {};
-  private WindowRange range = new WindowRange(ORIGIN_MILLIS, ORIGIN_MILLIS);
+  private WindowRange range = new WindowRange(ORIGIN_MILLIS, ORIGIN_MILLIS, false);
   private boolean isDropped;
   private boolean areRowsExpired;
   private long expiringStartMillis;
@@ -62,7 +62,7 @@ final class FakeResults implements ResultStreams {
         start,
         new StoredWindow(
             new Window(start, start + 1000, 7, 1, 0, rows.size(), start, false), rows));
-    range = new WindowRange(range.startMillis(), start + 1000);
+    range = new WindowRange(range.startMillis(), start + 1000, range.hasDeletedRows());
     listener.accept(viewId);
   }
 
@@ -72,7 +72,7 @@ final class FakeResults implements ResultStreams {
   }
 
   synchronized void expireWindows(int count) {
-    range = new WindowRange(range.startMillis() + 1000L * count, range.endMillis());
+    range = new WindowRange(range.startMillis() + 1000L * count, range.endMillis(), true);
     windows.headMap(range.startMillis()).clear();
   }
 

@@ -122,9 +122,9 @@ final class WindowCursor implements Subscription.Cursor {
   }
 
   private void checkRetained(WindowRange retained) {
-    // A view by event time is at 0 until its first events have decided where its windows begin.
-    if (nextStartMillis == 0 && writer.isByEventTime()) {
-      nextStartMillis = retained.startMillis();
+    // The start of a view by event time can move, until its first window is published.
+    if (writer.isByEventTime() && !retained.hasDeletedRows()) {
+      nextStartMillis = Math.max(nextStartMillis, retained.startMillis());
     }
     if (nextStartMillis < retained.startMillis()) {
       throw new ApiException(

@@ -9,6 +9,8 @@ import dev.spillway.systemtest.LocalCluster;
 import dev.spillway.systemtest.UdfJar;
 import dev.spillway.systemtest.fault.SlowFunction;
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -227,6 +229,25 @@ class EventTimeIT {
                           row ->
                               row.has("max_id")
                                   == getMillis(window, "window_start") >= createdMillis));
+    }
+  }
+
+  /** A subscriber has such a position if the provisional start of the view moves. */
+  @Test
+  void streamOfANewViewBeginsAtItsFirstWindowFromAnyEarlierTime() throws Exception {
+    try (LocalCluster cluster = defineCluster("1s").withNodes(1).start();
+        var producer = EventTable.createProducer(cluster.getBootstrapServers(), Map.of())) {
+      long startMillis = System.currentTimeMillis();
+      producer.send(new ProducerRecord<>("sales", addSale(startMillis))).get();
+      long firstMillis =
+          getMillis(cluster.executeSql(0, VIEW.formatted("added", SECONDS)), "effective_time");
+      var request = cluster.createRequest(0, "/v1/views/added/stream?from=" + (firstMillis - 1000));
+
+      try (HttpClient client = HttpClient.newHttpClient()) {
+        var response = client.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+        response.body().close();
+        assertThat(response.statusCode()).isEqualTo(200);
+      }
     }
   }
 
