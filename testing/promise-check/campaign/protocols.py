@@ -46,6 +46,11 @@ class RetryingClient:
         self._addresses = addresses
         self._deadline = deadline
         self._address = addresses[0]
+        self._answered_address: str | None = None
+
+    def is_connected(self) -> bool:
+        """Returns whether the node of the next attempt has answered the last request."""
+        return self._address == self._answered_address
 
     def select_random_node(self) -> None:
         """Changes the node of the next attempt."""
@@ -67,6 +72,7 @@ class RetryingClient:
             except CONNECTION_ERRORS as error:
                 status, text = NO_RESPONSE, str(error)
             if status not in (NO_RESPONSE, *RETRIABLE_STATUSES):
+                self._answered_address = self._address
                 break
             self.select_random_node()
             time.sleep(RETRY_DELAY_SECONDS)

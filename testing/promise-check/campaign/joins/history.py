@@ -13,4 +13,5 @@ class History:
         self.row_reads = JsonLog(directory / "joins-row-reads.ndjson")
         self.windows = JsonLog(directory / "joins-windows.ndjson")
         self.topics = JsonLog(directory / "joins-topics.ndjson")
+        self.faults = JsonLog(directory / "events.ndjson")
         self.errors = JsonLog(directory / "joins-errors.ndjson")

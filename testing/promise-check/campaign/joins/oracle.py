@@ -20,8 +20,8 @@ from .expected_results import (
     list_sales,
 )
 from .history import History
+from .watermark import WATERMARK_DELAY_MILLIS, check_late_events, check_window_lateness
 
-WATERMARK_DELAY_MILLIS = 2000
 MAX_STALL_SECONDS = 30
 
 
@@ -38,6 +38,8 @@ def check_joins(directory: Path) -> dict[str, list[str]]:
         for row in dead_letters
         if row["view"] not in (view.name for view in VIEWS if view.is_by_event_time)
     ]
+    violations["EVENT_TIME"] += check_late_events(history, dead_letters)
+    violations["JOINS_RECOVERY"] += check_window_lateness(history)
     for view in VIEWS:
         found = violations.setdefault(view.check, [])
         windows = history.windows.read(view=view.name)
@@ -168,8 +170,10 @@ def check_recovery(history: History) -> list[str]:
         progress_times[f"producer {request['producer']}"].append(request["time"])
         if request["status"] != 200:
             violations.append(f"final status {request['status']}: {request['response']}")
-    for window in history.windows.read():
-        progress_times[f"stream of {window['view']}"].append(window["time"])
+    # The windows of the other views wait for producers, so check_window_lateness has their limit.
+    for view in (view for view in VIEWS if not view.is_by_event_time):
+        for window in history.windows.read(view=view.name):
+            progress_times[f"stream of {view.name}"].append(window["time"])
     stalls = [
         (end - start, client, start)
         for client, times in progress_times.items()

@@ -82,10 +82,17 @@ class Producer:
     def _deliver_records(self, path: str, records: list[JsonObject]) -> None:
         headers = {"Producer-Id": self._producer_id, "Producer-Sequence": str(self._sequence)}
         body = "\n".join(map(json.dumps, records)).encode()
+        send_time, is_connected = time.time(), self._client.is_connected()
         status, response = self._client.deliver_request(path, TIMEOUT_SECONDS, headers, body)
         self._sequence += 1
         self._history.requests.append(
-            path=path, producer=self._producer_id, records=records, status=status, response=response
+            path=path,
+            producer=self._producer_id,
+            records=records,
+            send_time=send_time,
+            is_connected=is_connected,
+            status=status,
+            response=response,
         )
 
     def _read_row(self, item: str, expected_row: JsonObject | None) -> None:
