@@ -6,6 +6,7 @@ import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.producer.AppendResult;
 import dev.spillway.log.state.result.ResultIndex;
+import dev.spillway.log.state.window.EventSteps;
 import dev.spillway.simulator.checker.Checker;
 import dev.spillway.simulator.checker.InvariantViolation;
 import dev.spillway.simulator.cluster.Cluster;
@@ -229,6 +230,14 @@ public final class Simulation {
       SequencerState state = node.getLog().getState();
       if (state.getTimeMillis() <= lastArrivalMillis || !state.getWindows().getSlices().isEmpty()) {
         return Optional.of("a window is not published on node " + node.getLog().getNodeId());
+      }
+      if (state.getWindows().getEventSteps().stream()
+          .map(EventSteps::getSealedMillis)
+          .anyMatch(
+              millis ->
+                  lastArrivalMillis > 0
+                      && millis < state.getTimeMillis() - EventTimeView.DELAY_MILLIS - 1000)) {
+        return Optional.of("the windows by event time are not on time again");
       }
       if (!state.getMembership().getMembers().stream().allMatch(member -> member.isActive())) {
         return Optional.of("a member is fenced or still draining");

@@ -155,6 +155,13 @@ enum PlantedBug {
       prependToCall("min", code -> code.pop2().loadConstant(Long.MAX_VALUE)),
       "EventTimeResults",
       Scenario.FIRST_EVENT_TIME_SEED),
+  /** The watermark does not wait for the events that a fault has delayed. */
+  DISRUPTION_IGNORED(
+      "log.state.input.ProducerBacklog",
+      "addDisruption",
+      prepend(CodeBuilder::return_),
+      "EventTimeResults: .* late event",
+      Scenario.FIRST_EVENT_TIME_SEED),
   /** A new or replaced view ignores the times of the events that arrived before it. */
   START_BEFORE_EARLIER_EVENTS(
       "log.state.input.Watermark",

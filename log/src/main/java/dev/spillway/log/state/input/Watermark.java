@@ -205,7 +205,7 @@ public final class Watermark {
         || availability.hasLostNode()
         || availability.refusals() != Availability.Refusals.NONE
         || hasRefusal) {
-      backlog.addDisruption(positionMillis > 0 ? positionMillis : previousMillis, nowMillis);
+      backlog.addDisruption(positionMillis, nowMillis);
     }
     hasRefusal = false;
     boolean isIdle =
@@ -250,7 +250,7 @@ public final class Watermark {
     activeServiceMillis = clock.getMillis();
     sources.addReport(previous.sources().getCopiedMillisById(), nowMillis);
     if (previous.producers().isPending()) {
-      backlog.addDisruption(positionMillis > 0 ? positionMillis : nowMillis, nowMillis);
+      backlog.addDisruption(positionMillis, nowMillis);
     }
   }
 

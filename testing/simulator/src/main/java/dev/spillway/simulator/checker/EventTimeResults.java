@@ -25,7 +25,8 @@ import java.util.regex.Pattern;
 /**
  * Checks the views by event time against the acknowledgements. Each event is in exactly its
  * windows, or is a dead letter of the view for a true reason. A step closes, and an event is late,
- * only after a watermark has passed that is computed here from all acknowledged events.
+ * only after a watermark has passed that is computed here from all acknowledged events. No fault
+ * makes one of the {@link ProtectedEvents} late.
  */
 final class EventTimeResults implements Checker {
   private static final Pattern DEAD_LETTER =
@@ -44,10 +45,13 @@ final class EventTimeResults implements Checker {
   /** By arrival time, the highest watermark before it, and the greatest event time including it. */
   private final NavigableMap<Long, Progress> progressByArrival = new TreeMap<>();
 
+  private final ProtectedEvents protectedEvents = new ProtectedEvents();
+
   private record Progress(long watermarkMillis, long greatestMillis) {}
 
   @Override
   public void onAnswer(Batch batch, AppendResult answer, boolean isRetryOfCommitted) {
+    protectedEvents.onAnswer(batch, answer, isRetryOfCommitted);
     if (answer.isAcknowledged() && acknowledgedIds.add(batch.id())) {
       eventsByArrival
           .computeIfAbsent(answer.arrivalMillis(), _ -> new ArrayList<>())
@@ -73,6 +77,7 @@ final class EventTimeResults implements Checker {
 
   @Override
   public void onNewState(SequencerState state) {
+    protectedEvents.onNewState(state);
     for (EventSteps steps : state.getWindows().getEventSteps()) {
       if (!steps.streamChunkIds().allMatch(state.getChunks()::contains)) {
         throw new InvariantViolation(
@@ -173,9 +178,11 @@ final class EventTimeResults implements Checker {
       EventTimeView view, Event event, long arrivalMillis, String reason, long viewStartMillis) {
     boolean isTrue;
     if (reason.contains("late event")) {
+      long onTimeMillis =
+          protectedEvents.findDisruptionStart(event, arrivalMillis).orElse(arrivalMillis);
       isTrue =
           hasValidTime(event, arrivalMillis)
-              && (view.getStepEnd(event.timeMillis()) <= computeWatermark(arrivalMillis)
+              && (view.getStepEnd(event.timeMillis()) <= computeWatermark(onTimeMillis)
                   || (reason.contains("start") && event.timeMillis() < viewStartMillis));
     } else if (reason.contains("NULL")) {
       isTrue = event.timeMillis() == Event.NO_TIME;
