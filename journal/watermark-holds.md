@@ -24,6 +24,7 @@ Nothing estimates whether a backlog has ended. Evidence of a backlog creates a *
 | Where writers can be after a disruption | A hold at the event time that the table had reached, without earlier holds | `ProducerBacklog` |
 | How far a backlog has come | While holds exist, the oldest batch of each collector window creates one, if it is older than the delay | `HoldQueue` |
 | When a hold ends | After 10 s, once each active writer has committed again or has timed out, and the input until then is processed | `ActiveWriters` |
+| A node sends heartbeats, but cannot commit | The leader reports the age of its oldest input from 500 ms on. That hold lies as far back | `SequencerLeader` |
 | A later disruption must not restart a wait | It has its own hold. All timeouts count only the time in which input is accepted | `ServiceClock` |
 | A slow clock or stragglers look like a backlog | A floor rises by 1.1 s a second. It waits for the writers of further disruptions for five minutes in all | `CatchUpFloor` |
 | Open steps cause the refusal that keeps them open | They are closed by force | `WatermarkUpdater`, `ForcedAdvance` |

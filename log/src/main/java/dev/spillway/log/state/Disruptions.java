@@ -39,7 +39,7 @@ final class Disruptions {
         || !listRefusals(tableId).isEmpty();
   }
 
-  Availability getAvailability(int tableId, WatermarkDefinition definition) {
+  Availability getAvailability(int tableId, WatermarkDefinition definition, long inputDelayMillis) {
     Membership membership = state.getMembership();
     // A shorter gap than half the delay makes no event late, even with a node's detection after it.
     long maxGapMillis =
@@ -48,6 +48,9 @@ final class Disruptions {
         state.getTimeMillis() - previousMillis > maxGapMillis
             || membership.getResponsiveMembers().isEmpty(),
         hasLostNode(),
+        inputDelayMillis >= Math.min(definition.delayMillis() / 4, MAX_ENTRY_GAP_MILLIS)
+            ? inputDelayMillis
+            : 0,
         classifyRefusals(tableId),
         membership::isResponsive);
   }

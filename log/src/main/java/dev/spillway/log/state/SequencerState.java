@@ -85,6 +85,9 @@ public final class SequencerState {
 
   private boolean isImportingDeadLetters;
 
+  /** The greatest {@link Command.ReportInputDelay} of the current entry. */
+  private long inputDelayMillis;
+
   /** The time of {@link #continueAsNewCluster} until the next entry, and otherwise 0. */
   private long resumeMillis;
 
@@ -334,7 +337,8 @@ public final class SequencerState {
     } else {
       windows.committer.discardLostDeadLetters(this::isChunkLost);
     }
-    watermarks.updateWatermarks();
+    watermarks.updateWatermarks(inputDelayMillis);
+    inputDelayMillis = 0;
     windows.publisher.publishWindows(timeMillis, isReplayingVersion3(), listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
@@ -476,6 +480,10 @@ public final class SequencerState {
         windows
             .findWatermark(tableId)
             .ifPresent(watermark -> watermark.addSourceTimes(times, timeMillis));
+        yield true;
+      }
+      case Command.ReportInputDelay(long delayMillis) -> {
+        inputDelayMillis = Math.max(inputDelayMillis, delayMillis);
         yield true;
       }
       case Command.Barrier() -> true;

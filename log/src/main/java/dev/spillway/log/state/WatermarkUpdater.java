@@ -30,14 +30,16 @@ final class WatermarkUpdater {
     disruptions = new Disruptions(state);
   }
 
-  void updateWatermarks() {
+  void updateWatermarks(long inputDelayMillis) {
     windows.startJoinedWatermarks(state.getTimeMillis());
     for (TableDefinition table : state.getCatalog().tables()) {
-      table.watermark().ifPresent(definition -> updateWatermark(table.id(), definition));
+      table
+          .watermark()
+          .ifPresent(definition -> updateWatermark(table.id(), definition, inputDelayMillis));
     }
   }
 
-  private void updateWatermark(int tableId, WatermarkDefinition definition) {
+  private void updateWatermark(int tableId, WatermarkDefinition definition, long inputDelayMillis) {
     Watermark watermark = windows.findWatermark(tableId).orElseThrow();
     long maxMillis = windows.getMaxWatermark(tableId);
     if (state.getEntryVersion() <= 9 && watermark.isAtLevel1()) {
@@ -51,12 +53,26 @@ final class WatermarkUpdater {
     }
     List<EventSteps> views =
         windows.getEventSteps().stream().filter(steps -> steps.getTableId() == tableId).toList();
+    suspendCompactions(tableId, views);
     watermark.update(
         definition,
         previousMillis,
         state.getTimeMillis(),
-        disruptions.getAvailability(tableId, definition),
+        disruptions.getAvailability(tableId, definition, inputDelayMillis),
         new ViewDemands(maxMillis, !views.isEmpty(), findBlockingStepEnd(tableId, views)));
+  }
+
+  /**
+   * A compaction needs its input's space again, and keeps that input after its steps are published.
+   * So one that waits for the disks would prolong the refusal.
+   */
+  private void suspendCompactions(int tableId, List<EventSteps> views) {
+    boolean lacksDiskSpace =
+        disruptions.listRefusals(tableId).stream()
+            .anyMatch(refusal -> refusal.cause() == Refusal.Cause.DISK && refusal.isClusterWide());
+    views.stream()
+        .flatMap(steps -> steps.getLogs().stream())
+        .forEach(log -> log.setCompactionSuspended(lacksDiskSpace));
   }
 
   /** See {@link ViewDemands#blockingStepEndMillis}. The view with the most state decides. */

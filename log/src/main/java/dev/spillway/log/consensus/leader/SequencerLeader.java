@@ -255,6 +255,7 @@ public final class SequencerLeader {
             .filter(_ -> !voters.isChanging());
     updateRampSteps(nowMillis, runningMillis);
     superviseMembers();
+    reportInputDelay();
     successor.ifPresent(appender::handOver);
     feed.sendStatusIfIdle(config.timing().getIdleMillis());
     appender.appendIfDue();
@@ -280,6 +281,25 @@ public final class SequencerLeader {
       for (Command.SetRampStep change : health.update(state, timeMillis, runningMillis)) {
         issue("step " + change.step() + " of " + change.incarnation(), change);
       }
+    }
+  }
+
+  /** A node can send heartbeats although its disk or its links keep it from committing input. */
+  private void reportInputDelay() {
+    SequencerState state = replica.getState();
+    if (state.getFeatureLevels().getCommittedLevel() < 2
+        || state.getWindows().getEventSteps().isEmpty()) {
+      return;
+    }
+    long delayMillis = 0;
+    for (Member member : state.getMembership().getResponsiveMembers()) {
+      delayMillis =
+          Math.max(
+              delayMillis,
+              sessions.findHeartbeat(member).map(Heartbeat::inputDelayMillis).orElse(0L));
+    }
+    if (delayMillis >= Command.ReportInputDelay.MIN_DELAY_MILLIS) {
+      issue("input delay", new Command.ReportInputDelay(delayMillis));
     }
   }
 

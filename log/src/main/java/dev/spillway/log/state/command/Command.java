@@ -188,6 +188,12 @@ public sealed interface Command {
   record ReportLoadedState(int incarnation, int viewId, List<VirtualGroupRange> ranges)
       implements Command {}
 
+  /** A node has had input for {@code delayMillis} that is not committed. From feature level 2. */
+  record ReportInputDelay(long delayMillis) implements Command {
+    /** A shorter delay holds no watermark. */
+    public static final long MIN_DELAY_MILLIS = 500;
+  }
+
   /** Raises the greatest event time of a table to that of a committed record. */
   record ReportEventTime(int tableId, long timeMillis) implements Command {}
 

@@ -126,6 +126,8 @@ public final class CommandCodec {
               writer.writeByte(100).writeVarInt(report.incarnation()).writeVarInt(report.viewId()));
       case Command.ReportEventTime(int tableId, long timeMillis) ->
           writer.writeByte(104).writeVarInt(tableId).writeVarLong(timeMillis);
+      case Command.ReportInputDelay(long delayMillis) ->
+          writer.writeByte(106).writeVarLong(delayMillis);
       case Command.ReportSourceTimes(int tableId, Map<Long, Long> times) ->
           writer
               .writeByte(105)
@@ -264,6 +266,7 @@ public final class CommandCodec {
           new Command.ReportLoadedState(
               reader.readVarInt(), reader.readVarInt(), FieldCodecs.readRanges(reader));
       case 104 -> new Command.ReportEventTime(reader.readVarInt(), reader.readVarLong());
+      case 106 -> new Command.ReportInputDelay(reader.readVarLong());
       case 105 ->
           new Command.ReportSourceTimes(
               reader.readVarInt(),

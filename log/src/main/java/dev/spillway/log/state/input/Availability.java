@@ -7,10 +7,15 @@ import java.util.function.IntPredicate;
  *
  * @param isOutage whether it took no input since the previous entry
  * @param hasLostNode whether a node has just stopped responding
+ * @param inputDelayMillis the age of the oldest batch that a node cannot commit, or 0
  * @param isResponsive by node id
  */
 public record Availability(
-    boolean isOutage, boolean hasLostNode, Refusals refusals, IntPredicate isResponsive) {
+    boolean isOutage,
+    boolean hasLostNode,
+    long inputDelayMillis,
+    Refusals refusals,
+    IntPredicate isResponsive) {
   /** The responsive nodes that report a refusal of the table. */
   public enum Refusals {
     NONE,

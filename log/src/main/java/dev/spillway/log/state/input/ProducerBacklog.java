@@ -57,7 +57,7 @@ final class ProducerBacklog {
     boolean isDisruption = disruptions.getLimitMillis() <= getLimitMillis();
     String cause =
         isDisruption
-            ? "an outage, a refusal or a lost node has delayed the input"
+            ? "an outage, a refusal, or a lost or slow node has delayed the input"
             : "a producer is sending its backlog";
     return (isDisruption ? disruptions : backlogs)
         .findLowest()

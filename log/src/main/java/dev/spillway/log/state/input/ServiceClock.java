@@ -38,6 +38,10 @@ final class ServiceClock {
     return hasRefusals;
   }
 
+  boolean hasRefusedBatchAt(long timeMillis) {
+    return lastRefusalMillis == timeMillis;
+  }
+
   void addAttempt(boolean isCommitted, long nowMillis) {
     if (isCommitted) {
       lastCommitMillis = nowMillis;

@@ -60,7 +60,7 @@ public final class Watermark {
   private long millis;
   private long greatestMillis;
 
-  /** Whether the current entry has refused a batch. */
+  /** Whether the current entry has refused a batch, at feature level 1. */
   private boolean hasRefusal;
 
   /** The time of the last batch or of {@link #startWith}, or 0. */
@@ -149,11 +149,11 @@ public final class Watermark {
     if (isCommitted || status == Status.REFUSED) {
       activeMillis = nowMillis;
       activeServiceMillis = clock.getMillis();
-      hasRefusal |= !isCommitted;
       if (level1 == null) {
         clock.addAttempt(isCommitted, nowMillis);
         backlog.addBatch(batch, isCommitted, nodeId, nowMillis);
       } else {
+        hasRefusal |= !isCommitted;
         level1.producers().addBatch(batch, isCommitted, nowMillis);
       }
     } else if (level1 == null
@@ -200,25 +200,23 @@ public final class Watermark {
     if (level1 != null) {
       leaveLevel1(level1, nowMillis);
     }
+    WriterTimeouts timeouts = WriterTimeouts.create(definition);
     clock.advance(availability, previousMillis, nowMillis);
     if (availability.isOutage()
         || availability.hasLostNode()
         || availability.refusals() != Availability.Refusals.NONE
-        || hasRefusal) {
-      backlog.addDisruption(positionMillis, nowMillis);
+        || availability.inputDelayMillis() > 0
+        || clock.hasRefusedBatchAt(nowMillis)) {
+      long inputDelayMillis =
+          Math.min(availability.inputDelayMillis(), timeouts.getLostNodeMillis());
+      backlog.addDisruption(Math.max(0, positionMillis - inputDelayMillis), nowMillis);
     }
-    hasRefusal = false;
     boolean isIdle =
         activeMillis != 0
             && clock.getMillis() - activeServiceMillis >= definition.idleTimeoutMillis();
     long targetMillis = isIdle ? nowMillis : getGreatestUntil(nowMillis);
     positionMillis = Math.max(targetMillis, millis == 0 ? 0 : millis + delayMillis);
-    backlog.update(
-        WriterTimeouts.create(definition),
-        availability,
-        positionMillis,
-        demands.hasCollector(),
-        nowMillis);
+    backlog.update(timeouts, availability, positionMillis, demands.hasCollector(), nowMillis);
     sources.update(nowMillis);
     if (activeMillis == 0) {
       return;

@@ -52,6 +52,9 @@ public final class CollectedLog {
   /** No segment has a step before this time and no later one, unless it is being compacted. */
   private long deletedStepMillis;
 
+  /** It is set in each entry before {@link #update}, so no snapshot holds it. */
+  private boolean isCompactionSuspended;
+
   /** The starts of the first and the last step in a chunk. */
   record StepRange(long firstMillis, long lastMillis) {
     StepRange union(StepRange other) {
@@ -176,6 +179,10 @@ public final class CollectedLog {
       compaction = null;
       deletedStepMillis = 0;
     }
+    if (compaction != null && isCompactionSuspended) {
+      cancelCompaction(chunks);
+      deletedStepMillis = 0;
+    }
     for (StateSegment segment :
         minStepMillis > deletedStepMillis
             ? List.copyOf(segments.values())
@@ -190,7 +197,7 @@ public final class CollectedLog {
       }
     }
     deletedStepMillis = minStepMillis;
-    if (compaction == null && segments.size() >= MIN_NEW_COUNT) {
+    if (compaction == null && !isCompactionSuspended && segments.size() >= MIN_NEW_COUNT) {
       List<StateSegment> inputs =
           policy.selectInputs(
               segments, 0, output.getNextWindowStart() - RECENT_MILLIS, MIN_NEW_COUNT);
@@ -205,6 +212,11 @@ public final class CollectedLog {
         Compaction.Kind.MERGE,
         inputs,
         StageGraph.forCollectorCompaction(getCollector(), compactedStepMillis));
+  }
+
+  /** While {@code isSuspended}, {@link #update} cancels a compaction and starts none. */
+  public void setCompactionSuspended(boolean isSuspended) {
+    isCompactionSuspended = isSuspended;
   }
 
   /** Gives up a compaction, which may wait for a lost chunk. */

@@ -10,7 +10,7 @@ import dev.spillway.engine.plan.WatermarkDefinition;
 final class WatermarkDriver {
   static final long DELAY_MILLIS = 2000;
   static final Availability AVAILABLE =
-      new Availability(false, false, Availability.Refusals.NONE, _ -> true);
+      new Availability(false, false, 0, Availability.Refusals.NONE, _ -> true);
 
   private static final WatermarkDefinition DEFINITION =
       new WatermarkDefinition(

@@ -185,7 +185,7 @@ final class WatermarkModel {
             : refusedShare == 1 ? Refusals.ALL_NODES : Refusals.SOME_NODES;
     driver.update(
         nowMillis,
-        new Availability(isOutage, hasLostNode, refusals, nodeId -> !isDetectedAsLost(nodeId)),
+        new Availability(isOutage, hasLostNode, 0, refusals, nodeId -> !isDetectedAsLost(nodeId)),
         Long.MAX_VALUE);
     while (!unprocessed.isEmpty()
         && unprocessed.getFirst().endMillis + processingDelayMillis <= nowMillis) {

@@ -21,6 +21,7 @@ class WatermarkTest {
   private long nowMillis = 1_000_000;
   private WatermarkDriver driver = new WatermarkDriver(2, nowMillis);
   private long blockingStepEndMillis = Long.MAX_VALUE;
+  private long inputDelayMillis;
   private long oldestMillis = Long.MAX_VALUE;
 
   @Test
@@ -93,6 +94,22 @@ class WatermarkTest {
     assertThat(driver.watermark.getMillis())
         .as("after the refused producer has gone")
         .isEqualTo(driver.previousMillis - DELAY_MILLIS);
+  }
+
+  @Test
+  void staysBehindTheInputThatASlowNodeHolds() {
+    Runnable write = () -> write(ProducerKey.ANONYMOUS, nowMillis);
+    runFor(3_000, write);
+    long receivedMillis = nowMillis;
+
+    runFor(
+        40_000,
+        () -> {
+          write.run();
+          inputDelayMillis = nowMillis < receivedMillis + 500 ? 0 : nowMillis - receivedMillis;
+        });
+
+    assertThat(driver.watermark.getMillis()).isLessThan(receivedMillis - 1000);
   }
 
   @Test
@@ -252,7 +269,7 @@ class WatermarkTest {
   private void update(boolean isOutage) {
     driver.update(
         nowMillis,
-        new Availability(isOutage, false, Refusals.NONE, _ -> true),
+        new Availability(isOutage, false, inputDelayMillis, Refusals.NONE, _ -> true),
         blockingStepEndMillis);
     nowMillis += TICK_MILLIS;
     driver.watermark.addInput(nowMillis, new EventTimes(0, oldestMillis, 0, List.of()));

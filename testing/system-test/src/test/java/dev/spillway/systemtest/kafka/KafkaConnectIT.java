@@ -209,25 +209,26 @@ class KafkaConnectIT {
 
   @Test
   void copiedTombstoneOrDebeziumDeletionDeletesItsRow() throws Exception {
+    String insertion = "{\"op\":\"c\",\"after\":{\"id\":%s}}";
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             LocalCluster.builder(directory)
                 .withNodes(1)
-                .withSql("CREATE TABLE " + TABLE + " (id INT PRIMARY KEY NOT ENFORCED)")
+                .withSql(
+                    "CREATE TABLE "
+                        + TABLE
+                        + " (id INT PRIMARY KEY NOT ENFORCED) WITH ('format' = 'debezium-json')")
                 .withOptions("--max-workers", "0")
                 .start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       try (var producer = EventTable.createProducer(broker, Map.of())) {
-        producer.send(new ProducerRecord<>(TABLE, 0, "1", "{\"id\":1}")).get();
+        for (String id : List.of("1", "3")) {
+          producer.send(new ProducerRecord<>(TABLE, 0, id, insertion.formatted(id))).get();
+        }
         producer.send(new ProducerRecord<>(TABLE, 0, "1", null)).get();
-        producer.send(new ProducerRecord<>(TABLE, 0, "3", "{\"id\":3}")).get();
-        producer
-            .send(
-                new ProducerRecord<>(
-                    TABLE, 0, "3", "{\"op\":\"d\",\"before\":null,\"after\":null}"))
-            .get();
-        producer.send(new ProducerRecord<>(TABLE, 0, "2", "{\"id\":2}")).get();
+        producer.send(new ProducerRecord<>(TABLE, 0, "3", "{\"op\":\"d\",\"before\":null}")).get();
+        producer.send(new ProducerRecord<>(TABLE, 0, "2", insertion.formatted(2))).get();
       }
       String path = "/v1/tables/" + TABLE + "/rows?key.id=";
 

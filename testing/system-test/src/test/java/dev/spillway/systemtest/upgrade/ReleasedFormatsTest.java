@@ -15,7 +15,7 @@ class ReleasedFormatsTest {
     "engine.plan.TypeKind, 12",
     "engine.plan.Expression, 8",
     "engine.plan.Window$Kind, 4",
-    "log.state.command.Command, 40",
+    "log.state.command.Command, 41",
     "log.state.command.Refusal$Cause, 9",
     "log.consensus.message.ConsensusMessage, 9",
     "transport.PeerChannel, 11",
