@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -108,6 +109,9 @@ public final class AdmissionController implements Admission {
         router.millisPerRecordByTableId(),
         state.getNodes()::isDecided);
     stepLimits.update(state);
+    stepBacklogs.followWatermarks(
+        state.getWindows().getEventSteps().stream()
+            .collect(Collectors.toMap(EventSteps::getViewId, EventSteps::getSealedMillis)));
     stepBacklogs.update(
         measureStepLags(state),
         state.getTimeMillis(),
@@ -246,6 +250,7 @@ public final class AdmissionController implements Admission {
     for (EventSteps steps : log.getState().getWindows().getEventSteps()) {
       steps
           .findOldestCloseMillis()
+          .filter(_ -> !stepBacklogs.isCatchingUp(steps.getViewId()))
           .filter(_ -> !stepLimits.isWaitingForJoinedView(new OutputId.Rows(steps.getViewId())))
           .ifPresent(millis -> endMillisByTableId.merge(steps.getTableId(), millis, Math::min));
     }

@@ -15,6 +15,8 @@ import java.util.Set;
 final class StepBacklogs {
   private final long maxDelayMillis;
   private final Map<Integer, Minimum> minimumByViewId = new HashMap<>();
+  private Map<Integer, Long> sealedMillisByViewId = Map.of();
+  private long outageEndMillis;
   private long timeMillis;
 
   private record Minimum(long lagMillis, long reachedMillis) {}
@@ -31,6 +33,7 @@ final class StepBacklogs {
    */
   void update(Map<Integer, Long> lagMillisByViewId, long nowMillis, boolean isOutage) {
     timeMillis = nowMillis;
+    outageEndMillis = isOutage ? nowMillis : outageEndMillis;
     minimumByViewId.keySet().retainAll(isOutage ? Set.of() : lagMillisByViewId.keySet());
     lagMillisByViewId.forEach(
         (viewId, lagMillis) ->
@@ -38,6 +41,23 @@ final class StepBacklogs {
                 viewId,
                 new Minimum(lagMillis, nowMillis),
                 (old, sample) -> sample.lagMillis < old.lagMillis ? sample : old));
+  }
+
+  /**
+   * Must precede {@link #update}. By event time, the steps of an outage close only as the watermark
+   * passes them, so each such advance starts the view's minimum again.
+   *
+   * @param nextSealedMillisByViewId the time up to which the steps of each such view are closed
+   */
+  void followWatermarks(Map<Integer, Long> nextSealedMillisByViewId) {
+    sealedMillisByViewId.forEach(
+        (viewId, sealedMillis) -> {
+          if (sealedMillis < outageEndMillis
+              && sealedMillis < nextSealedMillisByViewId.getOrDefault(viewId, 0L)) {
+            minimumByViewId.remove(viewId);
+          }
+        });
+    sealedMillisByViewId = nextSealedMillisByViewId;
   }
 
   boolean isCatchingUp(int viewId) {

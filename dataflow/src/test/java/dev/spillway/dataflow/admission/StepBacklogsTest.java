@@ -33,6 +33,21 @@ class StepBacklogsTest {
     assertThat(backlogs.isCatchingUp(VIEW_ID)).isTrue();
   }
 
+  @Test
+  void viewByEventTimeCatchesUpFromWhenTheWatermarkPassesTheOutage() {
+    long outageEndMillis = 36_000_000;
+    backlogs.followWatermarks(Map.of(VIEW_ID, 1000L));
+    backlogs.update(Map.of(VIEW_ID, 0L), outageEndMillis, true);
+
+    backlogs.followWatermarks(Map.of(VIEW_ID, outageEndMillis + 10_000));
+    assertThat(isCatchingUp(outageEndMillis + 12_000, outageEndMillis)).isTrue();
+
+    backlogs.followWatermarks(Map.of(VIEW_ID, outageEndMillis + 100_000));
+    assertThat(isCatchingUp(outageEndMillis + 102_000, outageEndMillis + 50_000))
+        .as("with a lag that grows")
+        .isFalse();
+  }
+
   private boolean isCatchingUp(long timeMillis, long lagMillis) {
     backlogs.update(Map.of(VIEW_ID, lagMillis), timeMillis, false);
     return backlogs.isCatchingUp(VIEW_ID);
