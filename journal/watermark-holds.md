@@ -27,7 +27,7 @@ Nothing estimates whether a backlog has ended. Evidence of a backlog creates a *
 | A node sends heartbeats, but cannot commit | The leader reports the age of its oldest input from 500 ms on. That hold lies as far back | `SequencerLeader` |
 | A later disruption must not restart a wait | It has its own hold. All timeouts count only the time in which input is accepted | `ServiceClock` |
 | A slow clock or stragglers look like a backlog | A floor rises by 1.1 s a second. It waits for the writers of further disruptions for five minutes in all | `CatchUpFloor` |
-| Open steps cause the refusal that keeps them open | They are closed by force | `WatermarkUpdater`, `ForcedAdvance` |
+| Open steps cause the refusal that keeps them open | They are closed by force | `BlockingSteps`, `ForcedAdvance` |
 
 A node in a crash loop therefore delays windows by a constant 10 s, where it used to stop them.
 
@@ -35,8 +35,9 @@ A node in a crash loop therefore delays windows by a constant 10 s, where it use
 
 The rules conflict when open steps fill the memory or the disks. The refused events belong to those steps, so either they become late, or the table refuses for good. **Completeness gives way, and as little of it as ends the refusal.**
 
-- The refusal must be one that open steps explain. A disk that another program has filled holds the watermark until it has space again.
+- The refusal must be one that open steps explain, or running state by event time that takes an eighth of a disk. A disk that another program has filled holds the watermark until it has space again.
 - Closed steps are published first. Nothing is forced before the blocking step has ended by the clock, so an operator who adds space until then loses nothing.
+- If holds alone keep that step open, their timeouts run despite the refusal, and the advance waits 35 s for them.
 - One advance closes that step, at least 6 s, and half of what only holds keep open. The watermark then stands again. The halving lets a load of history continue, whose 10 s can be 100,000 steps.
 - The status shows `watermark_forced_time`, and each late event is a dead letter with its payload.
 
@@ -62,5 +63,7 @@ These were judged on paper.
 
 ## Wrong guesses
 
+- Any state of over 16 MiB was first taken to explain a full disk. An independent test filled the disk with another file, and lost all refused events of a daily `CUMULATE`, although no advance freed anything.
+- A duplicate first renewed its writer's timeout, as a refusal does. A producer that never got its responses then held the watermark for good.
 - The floor first kept all the credit of a long disruption. With events that are always 45 s old, the model then found windows still 10 s later after an hour. A writer now keeps a margin of 45 s.
 - The model's first producers retried for 30 s at each of two lost nodes in a row, and paused in the middle of a backlog. Their events were late. Both exceed the stated timeouts, so the model now keeps within them.

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.eventtime.EventTimes.StepCount;
 import dev.spillway.engine.eventtime.StepSummary;
+import dev.spillway.log.state.command.ChunkDescriptor;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.NodeReport;
 import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.command.Proposal;
+import dev.spillway.log.state.command.ProposalKind;
 import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.command.ResultHeader;
 import dev.spillway.log.state.window.Compaction;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.Test;
 /** A table is refused while one step by event time is open, and its groups are being compacted. */
 class OpenStepRefusalTest {
   private static final long STEP_MILLIS = 900_000;
+  private static final int CHUNK_BYTES = 1 << 20;
 
   private final SequencerFixture fixture = new SequencerFixture();
 
@@ -51,9 +55,20 @@ class OpenStepRefusalTest {
 
   @Test
   void diskThatAnotherProgramHasFilledKeepsTheStepOpen() {
+    fixture.applyAsLeader(new Command.SetDiskSize(0, 20 * getSteps().getByteCount()));
+
     refuseFor30Seconds(Refusal.Cause.DISK, false);
 
     assertThat(getSteps().getSealedMillis()).isLessThan(STEP_MILLIS);
+  }
+
+  @Test
+  void diskThatTheStepHasFilledClosesIt() {
+    fixture.applyAsLeader(new Command.SetDiskSize(0, 2 * getSteps().getByteCount()));
+
+    refuseFor30Seconds(Refusal.Cause.DISK, false);
+
+    assertThat(getSteps().getSealedMillis()).isGreaterThan(STEP_MILLIS);
   }
 
   @Test
@@ -76,9 +91,12 @@ class OpenStepRefusalTest {
         new EventTimes(STEP_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(STEP_MILLIS, 1, 0)));
     var steps = Optional.of(new StepSummary(STEP_MILLIS, STEP_MILLIS, times));
     for (int group = 0; group < interval.getResultGroupCount(); group++) {
-      fixture.commitChunk(
-          new ResultHeader(interval.getId(), group, 0, true, 1, 1, 0, 0, 0, 0, steps, List.of()),
-          0);
+      var header =
+          new ResultHeader(interval.getId(), group, 0, true, 1, 1, 0, 0, 0, 0, steps, List.of());
+      long id = fixture.allocateId(ProposalKind.RESULT);
+      var chunk = new ChunkDescriptor(id, CHUNK_BYTES, 0, List.of(0), 1);
+      fixture.apply(
+          List.of(Proposal.create(id, new Command.CommitResult(header, Optional.of(chunk)))));
     }
   }
 

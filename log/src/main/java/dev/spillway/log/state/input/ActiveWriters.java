@@ -24,7 +24,7 @@ final class ActiveWriters {
 
   /**
    * @param commitMillis the arrival time of its last commit, or else of its first refusal
-   * @param attemptServiceMillis the service time of its last batch, committed or not
+   * @param attemptServiceMillis the service time of its last batch, committed or refused
    * @param nodeId the node that received that batch
    */
   private record Activity(long commitMillis, long attemptServiceMillis, int nodeId) {}

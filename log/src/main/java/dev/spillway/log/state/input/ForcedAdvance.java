@@ -28,19 +28,22 @@ final class ForcedAdvance {
    * @param openMillis the event time at which the open steps begin
    * @param unheldMillis the watermark without holds
    * @param maxMillis the arrival time minus the delay
+   * @param extraWaitMillis the time in which holds can expire by themselves
    */
   long update(
       long blockingStepEndMillis,
       long openMillis,
       long unheldMillis,
       long maxMillis,
+      long extraWaitMillis,
       long nowMillis) {
     if (blockingStepEndMillis == Long.MAX_VALUE) {
       blockedMillis = 0;
       return 0;
     }
     blockedMillis = blockedMillis == 0 ? nowMillis : blockedMillis;
-    if (nowMillis - blockedMillis < WAIT_MILLIS || blockingStepEndMillis > maxMillis) {
+    if (nowMillis - blockedMillis < WAIT_MILLIS + extraWaitMillis
+        || blockingStepEndMillis > maxMillis) {
       return 0;
     }
     blockedMillis = 0;

@@ -70,7 +70,8 @@ final class ProducerBacklog {
   }
 
   private boolean isWaitingForWriter(HoldQueue.Hold hold) {
-    return writers.getOldestCommitMillis() <= hold.endMillis();
+    return writers.getOldestCommitMillis() - WriterTimeouts.DEFAULT.getInFlightMillis()
+        <= hold.endMillis();
   }
 
   void addBatch(BatchDescriptor batch, boolean isCommitted, int nodeId, long nowMillis) {

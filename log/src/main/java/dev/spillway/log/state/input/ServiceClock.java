@@ -50,12 +50,13 @@ final class ServiceClock {
     }
   }
 
-  void advance(Availability availability, long previousMillis, long nowMillis) {
+  /** {@code isRefusalIgnored} makes the clock run even if all input is refused. */
+  void advance(
+      Availability availability, boolean isRefusalIgnored, long previousMillis, long nowMillis) {
     boolean hasRefusedBatch = nowMillis - lastRefusalMillis < RETRY_MILLIS;
+    hasRefusals = hasRefusedBatch || availability.refusals() == Availability.Refusals.ALL_NODES;
     boolean isRefusingAll =
-        (hasRefusedBatch || availability.refusals() == Availability.Refusals.ALL_NODES)
-            && nowMillis - lastCommitMillis > MAX_COMMIT_GAP_MILLIS;
-    hasRefusals = hasRefusedBatch || availability.refusals() != Availability.Refusals.NONE;
+        hasRefusals && !isRefusalIgnored && nowMillis - lastCommitMillis > MAX_COMMIT_GAP_MILLIS;
     elapsedMillis = availability.isOutage() || isRefusingAll ? 0 : nowMillis - previousMillis;
     millis += elapsedMillis;
   }

@@ -6,7 +6,6 @@ import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.log.state.command.BatchDescriptor;
-import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.log.state.input.migration.Level1Backlog;
 import dev.spillway.log.state.input.migration.Level1ProducerBacklog;
 import dev.spillway.log.state.producer.AppendResult.Status;
@@ -156,11 +155,6 @@ public final class Watermark {
         hasRefusal |= !isCommitted;
         level1.producers().addBatch(batch, isCommitted, nowMillis);
       }
-    } else if (level1 == null
-        && (status == Status.SEQUENCE_GAP
-            || (status == Status.DUPLICATE && batch.key().kind() != ProducerKey.Kind.KEYED))) {
-      // Its writer is still retrying, and has not shown how far behind it is.
-      backlog.addBatch(batch, false, nodeId, nowMillis);
     }
   }
 
@@ -201,7 +195,11 @@ public final class Watermark {
       leaveLevel1(level1, nowMillis);
     }
     WriterTimeouts timeouts = WriterTimeouts.create(definition);
-    clock.advance(availability, previousMillis, nowMillis);
+    // Writers that have ended must time out first, if holds alone keep the blocking step open.
+    boolean isHeldOpen =
+        millis < demands.blockingStepEndMillis()
+            && demands.blockingStepEndMillis() <= positionMillis - delayMillis;
+    clock.advance(availability, isHeldOpen, previousMillis, nowMillis);
     if (availability.isOutage()
         || availability.hasLostNode()
         || availability.refusals() != Availability.Refusals.NONE
@@ -226,11 +224,13 @@ public final class Watermark {
     setMode(targetMillis, sourceMillis, backlog.isPending(), isIdle);
     long heldMillis = Math.min(targetMillis, Math.min(sourceMillis, backlog.getLimitMillis()));
     advanceTo(
-        Math.max(heldMillis - delayMillis, computeForcedMillis(demands, nowMillis)),
+        Math.max(
+            heldMillis - delayMillis,
+            computeForcedMillis(demands, isHeldOpen ? timeouts.getSilenceMillis() : 0, nowMillis)),
         demands.maxMillis());
   }
 
-  private long computeForcedMillis(ViewDemands demands, long nowMillis) {
+  private long computeForcedMillis(ViewDemands demands, long extraWaitMillis, long nowMillis) {
     long openMillis = millis > 0 ? millis : Math.min(oldestMillis, positionMillis);
     // The publication of a closed step can end the refusal by itself.
     boolean isBlocked = openMillis > 0 && demands.blockingStepEndMillis() > millis;
@@ -239,6 +239,7 @@ public final class Watermark {
         openMillis,
         positionMillis - delayMillis,
         nowMillis - delayMillis,
+        extraWaitMillis,
         nowMillis);
   }
 

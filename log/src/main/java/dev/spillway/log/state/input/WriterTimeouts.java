@@ -8,11 +8,11 @@ import dev.spillway.engine.plan.WatermarkDefinition;
  * @param unknownMillis for a writer without an identity, or without a recent batch
  */
 record WriterTimeouts(long unknownMillis) {
-  private static final long MAX_UNKNOWN_MILLIS = 10_000;
+  static final WriterTimeouts DEFAULT = new WriterTimeouts(10_000);
 
   /** An idle timeout below 10 s shortens all timeouts in proportion. */
   static WriterTimeouts create(WatermarkDefinition definition) {
-    return new WriterTimeouts(Math.min(definition.idleTimeoutMillis(), MAX_UNKNOWN_MILLIS));
+    return new WriterTimeouts(Math.min(definition.idleTimeoutMillis(), DEFAULT.unknownMillis));
   }
 
   /** Returns 35 s, a little over the default request timeout of Kafka's Java producer. */

@@ -310,6 +310,11 @@ public final class ResultIndex {
     budget.updateFloor(settings, membership, entryVersion);
   }
 
+  /** Returns the size of the smallest disk, or the highest long if none is known. */
+  public long getMinDiskBytes() {
+    return budget.getMinDiskBytes();
+  }
+
   public void setDiskBytes(int nodeId, long byteCount) {
     budget.setDiskBytes(nodeId, byteCount);
   }

@@ -31,6 +31,10 @@ final class RetentionBudget {
 
   private int lastNodeCount;
 
+  long getMinDiskBytes() {
+    return diskBytesByNodeId.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
   void setDiskBytes(int nodeId, long byteCount) {
     diskBytesByNodeId.put(nodeId, byteCount);
   }

@@ -159,6 +159,35 @@ class WatermarkTest {
   }
 
   @Test
+  void writerThatHasEndedTimesOutBeforeStepsAreClosedByForce() {
+    runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
+    update(true);
+    runFor(10_000, () -> write(FAST, nowMillis));
+    long sentMillis = driver.previousMillis;
+    blockingStepEndMillis = sentMillis - 5_000;
+
+    runFor(60_000, () -> refuse(FAST));
+
+    assertThat(driver.watermark.getMillis()).isEqualTo(sentMillis - DELAY_MILLIS);
+    assertThat(driver.watermark.getForcedMillis()).isZero();
+  }
+
+  @Test
+  void repeatingAStoredBatchDoesNotProlongTheWait() {
+    runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
+    update(true);
+
+    runFor(
+        36_000,
+        () -> {
+          write(FAST, nowMillis);
+          driver.watermark.addBatch(createBatch(SLOW), Status.DUPLICATE, 0, nowMillis);
+        });
+
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+  }
+
+  @Test
   void refusedProducersTakeBoundedSpace() {
     long[] producerId = {0};
     Runnable refuseNewProducers =
