@@ -339,7 +339,7 @@ public final class SequencerState {
     }
     watermarks.updateWatermarks(inputDelayMillis);
     inputDelayMillis = 0;
-    windows.publisher.publishWindows(timeMillis, isReplayingVersion3(), listener);
+    windows.publisher.publishWindows(timeMillis, entryVersion, listener);
     if (entryVersion > 4) {
       results.updateBudget(settings, getMembership(), entryVersion);
     }

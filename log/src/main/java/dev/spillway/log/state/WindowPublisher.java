@@ -43,6 +43,9 @@ final class WindowPublisher {
   private final ResultIndex results;
   private final FeatureLevels featureLevels;
 
+  /** That of the entry that is being applied. */
+  private int entryVersion;
+
   WindowPublisher(
       OutputTable outputs,
       SliceTable slices,
@@ -60,7 +63,8 @@ final class WindowPublisher {
     this.featureLevels = featureLevels;
   }
 
-  void publishWindows(long nowMillis, boolean isVersion3, StateListener listener) {
+  void publishWindows(long nowMillis, int newEntryVersion, StateListener listener) {
+    entryVersion = newEntryVersion;
     for (StateLog log : outputs.getStateLogs()) {
       log.findPendingCopy()
           .ifPresent(
@@ -77,7 +81,8 @@ final class WindowPublisher {
       output
           .findTableLog()
           .orElseThrow()
-          .update(chunks, getMinVersionMillis(output.getId().definitionId(), nowMillis));
+          .update(
+              chunks, getMinVersionMillis(output.getId().definitionId(), nowMillis), entryVersion);
     }
     for (OutputProgress output : outputs.collectors.getOutputs().values()) {
       publishWindows(output, nowMillis, listener);
@@ -90,7 +95,8 @@ final class WindowPublisher {
       steps.seal(outputs.findWatermark(steps.getTableId()).orElseThrow().getMillis(), nowMillis);
     }
     // Version 3 published dead letters first, and its retention deletes in publication order.
-    for (OutputProgress output : isVersion3 ? outputs.listOutputs() : outputs.getOrderedViews()) {
+    for (OutputProgress output :
+        entryVersion == 3 ? outputs.listOutputs() : outputs.getOrderedViews()) {
       output
           .findDerivedInput()
           .ifPresent(input -> input.readFinishedWindows(new InnerRowReader(nowMillis, listener)));
@@ -169,7 +175,8 @@ final class WindowPublisher {
                 steps
                     .advanceIntervals(outputs.getKeyGroups(), nowMillis)
                     .forEach(committer::skipInterval),
-            () -> output.createStepsWithoutInput(output.getClockMillis(nowMillis)));
+            () ->
+                output.createStepsWithoutInput(output.getClockMillis(nowMillis), entryVersion > 9));
     output.findDerivedInput().ifPresent(input -> input.closeIntervals(nowMillis));
     return output.getNextWindowStart();
   }

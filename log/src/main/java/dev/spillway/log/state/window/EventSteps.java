@@ -384,7 +384,7 @@ public final class EventSteps {
       }
     }
     // No step may be computed before it, and each earlier one with input, has its pane.
-    output.createStepsWithoutInput(starts.hasNext() ? starts.next() : sealedMillis);
+    output.createStepsWithoutInput(starts.hasNext() ? starts.next() : sealedMillis, false);
     for (PendingWindow window : output.getPendingWindows().values()) {
       if (window.endMillis() <= sealedMillis && !window.isClosed(nowMillis)) {
         List<PendingInterval> intervals = window.streamIntervals().toList();

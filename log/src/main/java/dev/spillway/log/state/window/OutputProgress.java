@@ -209,12 +209,16 @@ public final class OutputProgress {
   /**
    * Creates the intervals of the next closed steps that have no input, but whose windows have. They
    * are computed ahead of their publication, so that each does not wait for the previous commit.
+   *
+   * @param skipsIdleRuns whether a run of such steps of an updating view needs no intervals
    */
-  public void createStepsWithoutInput(long clockMillis) {
+  public void createStepsWithoutInput(long clockMillis, boolean skipsIdleRuns) {
     long startMillis = nextWindowStart;
     for (int count = 0; stateLog != null && count < MAX_STEPS_AHEAD; count++) {
       Step step = stateLog.findStepFrom(startMillis).orElse(null);
-      if (step == null || step.endMillis() > clockMillis) {
+      if (step == null
+          || step.endMillis() > clockMillis
+          || (skipsIdleRuns && startsIdleRun(step, clockMillis))) {
         return;
       }
       if (!pendingWindows.containsKey(step.startMillis()) && stateLog.hasEarlierInput(step)) {
@@ -222,6 +226,20 @@ public final class OutputProgress {
       }
       startMillis = step.endMillis();
     }
+  }
+
+  /**
+   * Returns whether more steps than are computed ahead follow from {@code step}, all without input.
+   * Those of an updating view have no rows, so they are published together, as after an outage.
+   */
+  private boolean startsIdleRun(Step step, long clockMillis) {
+    Window window = step.view().window();
+    long inputMillis =
+        Objects.requireNonNullElse(pendingWindows.ceilingKey(step.startMillis()), Long.MAX_VALUE);
+    return window.isUnbounded()
+        && step.view().topK().isEmpty()
+        && Math.min(clockMillis, inputMillis) - step.startMillis()
+            > MAX_STEPS_AHEAD * window.stepMillis();
   }
 
   public OutputId getId() {

@@ -203,6 +203,13 @@ public final class StateLog {
             >= step.windowStartMillis();
   }
 
+  /** Returns the segments of the window of the step at {@code startMillis}, which has no input. */
+  Collection<StateSegment> listSegmentsBefore(long startMillis) {
+    return segments
+        .subMap(Math.min(startMillis, getStep(startMillis).windowStartMillis()), startMillis)
+        .values();
+  }
+
   public Stream<Long> streamChunkIds() {
     return segments.values().stream().flatMap(StateSegment::streamChunkIds);
   }

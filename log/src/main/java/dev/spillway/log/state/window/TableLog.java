@@ -29,6 +29,12 @@ public final class TableLog {
   /** The new segments that start a compaction. A read searches each of them. */
   private static final int MIN_NEW_COUNT = 16;
 
+  /** A compaction holds one chunk of each input, so it takes at most this many new segments. */
+  private static final int MAX_NEW_COUNT = 48;
+
+  /** All segments are compacted once the later ones reach the first one's size, divided by this. */
+  private static final int GROWTH_DIVISOR = 2;
+
   private final OutputProgress output;
   private final NavigableMap<Long, StateSegment> segments = new TreeMap<>();
   private final CompactionPolicy policy = new CompactionPolicy(Long.MAX_VALUE);
@@ -114,7 +120,7 @@ public final class TableLog {
    *
    * @param minVersionMillis the earliest version that must stay readable, now or later
    */
-  public void update(ChunkTable chunks, long minVersionMillis) {
+  public void update(ChunkTable chunks, long minVersionMillis, int entryVersion) {
     if (compaction != null && compaction.isComplete()) {
       if (!hasEarlierChanges(compaction.getInputs())) {
         baseMillis = compaction.endMillis();
@@ -127,9 +133,29 @@ public final class TableLog {
       compaction = null;
     }
     if (compaction == null && segments.size() >= MIN_NEW_COUNT) {
-      List<StateSegment> inputs = policy.selectInputs(segments, 0, minVersionMillis, MIN_NEW_COUNT);
+      List<StateSegment> inputs =
+          entryVersion > 9
+              ? selectInputs(minVersionMillis)
+              : policy.selectInputs(segments, 0, minVersionMillis, MIN_NEW_COUNT);
       compaction = inputs.isEmpty() ? null : createCompaction(inputs);
     }
+  }
+
+  /** By size tiers alone, replaced rows could double the table before they are dropped. */
+  private List<StateSegment> selectInputs(long minVersionMillis) {
+    long endMillis =
+        segments.tailMap(policy.getNewStartMillis()).keySet().stream()
+            .skip(MAX_NEW_COUNT)
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    List<StateSegment> inputs =
+        policy.selectInputs(segments, 0, Math.min(endMillis, minVersionMillis), MIN_NEW_COUNT);
+    if (inputs.isEmpty()) {
+      return inputs;
+    }
+    List<StateSegment> all = listSegments(inputs.getLast().endMillis());
+    long laterBytes = all.stream().skip(1).mapToLong(StateSegment::getByteCount).sum();
+    return laterBytes >= all.getFirst().getByteCount() / GROWTH_DIVISOR ? all : inputs;
   }
 
   private Compaction createCompaction(List<StateSegment> inputs) {

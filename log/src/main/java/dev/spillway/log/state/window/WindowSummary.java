@@ -45,6 +45,19 @@ public record WindowSummary(
     }
     long startMillis = output.getNextWindowStart();
     PendingWindow window = output.getPendingWindows().get(startMillis);
+    // The steps of an updating view count all events so far, also if they have no interval.
+    if (window == null
+        && output
+            .getVersion(startMillis)
+            .view()
+            .filter(view -> view.window().isUnbounded())
+            .isPresent()) {
+      for (StateSegment segment :
+          output.findStateLog().map(log -> log.listSegmentsBefore(startMillis)).orElse(List.of())) {
+        recordCount += segment.recordCount();
+        deadLetterCount += segment.deadLetterCount();
+      }
+    }
     boolean isSkipped = isView && window != null && window.isSkipped();
     long skippedCount = window != null && isSkipped ? window.getRecordCount() : 0;
     WindowSummary own =

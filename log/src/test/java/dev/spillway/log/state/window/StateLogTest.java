@@ -64,6 +64,23 @@ class StateLogTest {
   }
 
   @Test
+  void updatingViewPublishesAnOutageAsOneWindowWithItsCounts() {
+    deploy(Window.unbounded(1000));
+    runSecond();
+    runSecond();
+
+    sequencer.advanceTo(sequencer.timeMillis + 7 * DAY_MILLIS);
+    runSecond();
+
+    assertThat(sequencer.getPublished(VIEW_ID))
+        .extracting(
+            PublishedWindows::windowCount,
+            PublishedWindows::windowMillis,
+            PublishedWindows::acknowledgedCount)
+        .endsWith(tuple(1L, 7 * DAY_MILLIS, 2L), tuple(1L, 1000L, 1L));
+  }
+
+  @Test
   void eachLongStepOfASlidingWindowEndsAsOneSegment() {
     deploy(new Window(Kind.HOP, DAY_MILLIS, 20_000, 0));
     reportLoaded(1, sequencer.state.getKeyGroups(), 0, 1);

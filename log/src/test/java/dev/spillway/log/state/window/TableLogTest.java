@@ -113,6 +113,26 @@ class TableLogTest {
   }
 
   @Test
+  void allSegmentsAreCompactedOnceTheLaterOnesReachHalfOfTheFirst() {
+    int fullCompactionCount = 0;
+    for (int index = 0; index < 300; index++) {
+      append(0);
+      sequencer.advanceTo(sequencer.timeMillis + RowView.WINDOW_MILLIS);
+      for (Compaction compaction : sequencer.state.getWindows().listCompactions()) {
+        List<StateSegment> segments = getLog().listSegments(compaction.endMillis());
+        long laterBytes = segments.stream().skip(1).mapToLong(StateSegment::getByteCount).sum();
+        if (laterBytes >= segments.getFirst().getByteCount() / 2) {
+          assertThat(compaction.getInputs()).isEqualTo(segments);
+          fullCompactionCount++;
+        }
+      }
+      completeIntervals(20);
+    }
+
+    assertThat(fullCompactionCount).isGreaterThan(2);
+  }
+
+  @Test
   void lostRowsRefuseInputAndCannotBeSkipped() {
     runWindow();
     List<Long> chunkIds = getLog().streamChunkIds().toList();
@@ -163,6 +183,8 @@ class TableLogTest {
         .asString()
         .contains("view7 join table prices");
     setCatalog(List.of(SequencerFixture.TABLE, TABLE), List.of());
+    // One compaction takes at most 48 of the 72 segments.
+    runWindow();
     runWindow();
     assertThat(getLog().listSegments(Long.MAX_VALUE)).hasSizeLessThan(16);
   }
@@ -293,6 +315,10 @@ class TableLogTest {
   }
 
   private void completeIntervals() {
+    completeIntervals(200);
+  }
+
+  private void completeIntervals(int firstChunkCount) {
     WindowTable windows = sequencer.state.getWindows();
     for (PendingInterval interval :
         Stream.concat(
@@ -300,10 +326,10 @@ class TableLogTest {
             .filter(other -> other.getWindow().tableId() == TABLE_ID)
             .toList()) {
       int rowCount = interval instanceof DeadLetterWindow ? 0 : 1;
-      // The first segment is larger than the next ones together, as after a load.
+      // The first segment is over twice the next ones together, as after a load.
       int chunkCount =
           interval instanceof Compaction && getLog().listSegments(interval.startMillis()).isEmpty()
-              ? 100
+              ? firstChunkCount
               : 1;
       for (int group = 0; group < Math.max(1, interval.getRowGroupCount()); group++) {
         for (int index = 0; index < chunkCount; index++) {
