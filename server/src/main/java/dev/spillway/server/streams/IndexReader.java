@@ -11,9 +11,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -22,7 +24,13 @@ import java.util.function.Predicate;
  * java.util.NoSuchElementException} if its archive is deleted first. Main loop only.
  */
 final class IndexReader {
+  private static final int MAX_CACHED_ARCHIVE_COUNT = 4;
+
   private final ChunkSource source;
+
+  /** An archive has thousands of small windows, and a reader asks for it once for each. */
+  private final SequencedMap<Long, ArchiveContent> archivesByChunkId =
+      new LinkedHashMap<>(16, 0.75f, true);
 
   IndexReader(ChunkSource source) {
     this.source = source;
@@ -99,13 +107,29 @@ final class IndexReader {
       return CompletableFuture.completedFuture(
           new ArchiveContent(List.copyOf(history.getEntriesFrom(isUnread)), Map.of()));
     }
-    return source
-        .readChunk(archives.getFirst().chunkId())
-        .thenApply(ArchiveContent::decode)
+    return readArchive(archives.getFirst().chunkId())
         .thenApply(
             content ->
                 new ArchiveContent(
                     content.entries().stream().filter(isUnread).toList(),
                     content.contentByChunkId()));
+  }
+
+  private CompletableFuture<ArchiveContent> readArchive(long chunkId) {
+    ArchiveContent cached = archivesByChunkId.get(chunkId);
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return source
+        .readChunk(chunkId)
+        .thenApply(
+            chunk -> {
+              ArchiveContent content = ArchiveContent.decode(chunk);
+              archivesByChunkId.put(chunkId, content);
+              if (archivesByChunkId.size() > MAX_CACHED_ARCHIVE_COUNT) {
+                archivesByChunkId.pollFirstEntry();
+              }
+              return content;
+            });
   }
 }
