@@ -5,6 +5,7 @@
 **Cause.** Each step read the chunk of all steps from the disk, and built a list of all its blocks.
 
 **Fix.** `StepExcerptCache` keeps the next 1,024 blocks of each chunk that spans many steps, and `StepBlocks` scans without a list and stops after the step. The time is now linear in the steps.
+Reading those windows had the same fault: each decoded its whole archive. `IndexReader` keeps the last four.
 
 **Test.** `HistoryMemoryIT.backlogOfClosedStepsIsRefusedAndThenPublishedExactly` checks the rows. The cost of a step is not asserted.
 
