@@ -28,6 +28,7 @@ import org.apache.kafka.connect.storage.OffsetStorageReader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source partition, a table's positions and Connect's saved offsets, all in memory. */
 class SourceReaderTest implements SourceReader.Clusters, OffsetStorageReader {
@@ -176,6 +177,21 @@ class SourceReaderTest implements SourceReader.Clusters, OffsetStorageReader {
     appendRecords(1, 1, 100);
 
     assertThat(readOffsets()).containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "G9: the first end offset is saved only with a record",
+      withExceptions = AssertionError.class)
+  void restartedTaskThatHasCopiedNothingKeepsItsFirstEnd() throws InterruptedException {
+    appendRecords(2, 1, 100);
+    startsAtEnd = true;
+    readOffsets();
+    appendRecords(1, 1, 100);
+
+    reader = createReader();
+
+    assertThat(readOffsets()).contains(2L);
   }
 
   @Test

@@ -17,7 +17,7 @@ import java.util.Optional;
 final class EventTimeCatalog {
   static final long DELAY_MILLIS = 2000;
   static final Expression TIME = new Expression.Literal(DataType.TIMESTAMP, 0L);
-  private static final TableDefinition TABLE =
+  static final TableDefinition TABLE =
       new TableDefinition(
           TABLE_ID,
           "events",

@@ -33,17 +33,17 @@ class EventTimeSkipTest {
             sizeMillis,
             stepMillis,
             0);
-    ViewDefinition scan = EventTimeStartTest.createView(isDerived ? INNER_ID : VIEW_ID, List.of());
+    ViewDefinition scan = EventTimeCatalog.createView(isDerived ? INNER_ID : VIEW_ID, List.of());
     ViewDefinition view =
         isDerived
-            ? EventTimeStartTest.createView(VIEW_ID, List.<Expression>of())
+            ? EventTimeCatalog.createView(VIEW_ID, List.<Expression>of())
                 .withWindow(window)
                 .withShape(new ViewShape.Derived(List.of(scan), List.of(), Optional.empty()))
             : scan;
     fixture.applyAsLeader(
         new Command.UpdateCatalog(
             fixture.state.getCatalogVersion(),
-            new Catalog(99, List.of(EventTimeStartTest.TABLE), List.of(view), List.of())));
+            new Catalog(99, List.of(EventTimeCatalog.TABLE), List.of(view), List.of())));
     fixture.applyAsLeader(new Command.SetRetention(Optional.of(3_600_000L), Optional.empty()));
     long arrivalMillis = fixture.timeMillis;
     fixture.append(ProducerKey.ANONYMOUS, 5, 0);

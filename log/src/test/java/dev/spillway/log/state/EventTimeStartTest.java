@@ -1,18 +1,17 @@
 package dev.spillway.log.state;
 
+import static dev.spillway.log.state.EventTimeCatalog.DELAY_MILLIS;
+import static dev.spillway.log.state.EventTimeCatalog.TIME;
+import static dev.spillway.log.state.EventTimeCatalog.createView;
 import static dev.spillway.log.state.SequencerFixture.TABLE_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.spillway.engine.eventtime.EventTimes;
 import dev.spillway.engine.eventtime.EventTimes.StepCount;
 import dev.spillway.engine.eventtime.StepSummary;
-import dev.spillway.engine.plan.Catalog;
-import dev.spillway.engine.plan.DataType;
 import dev.spillway.engine.plan.Expression;
 import dev.spillway.engine.plan.OutputId;
-import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
-import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.ProducerKey;
@@ -29,25 +28,13 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The first window of views by event time, if the catalog changes before any time is known. */
 class EventTimeStartTest {
   private static final int VIEW_ID = 2;
   private static final int ADDED_VIEW_ID = 3;
   private static final long EVENT_MILLIS = 900_000;
-  private static final long DELAY_MILLIS = 2000;
-  private static final Expression TIME = new Expression.Literal(DataType.TIMESTAMP, 0L);
-  static final TableDefinition TABLE =
-      new TableDefinition(
-          TABLE_ID,
-          "events",
-          "",
-          false,
-          SequencerFixture.TABLE.epochUnit(),
-          List.of(),
-          List.of(),
-          Optional.empty(),
-          Optional.of(new WatermarkDefinition("time", TIME, DELAY_MILLIS, 60_000)));
 
   private final SequencerFixture fixture = new SequencerFixture();
 
@@ -89,6 +76,38 @@ class EventTimeStartTest {
     assertThat(log.findStepFrom(1_020_000).orElseThrow().windowStartMillis()).isEqualTo(1_020_000);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "G12: a view that is created before any event has a usable time starts in 1970",
+      withExceptions = AssertionError.class)
+  void viewAfterInputWithoutATimeStartsAtItsFirstEvent() {
+    setViews(createView(VIEW_ID, List.of()));
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
+    commitInput(EventTimes.NONE);
+    setViews(createView(VIEW_ID, List.of()), createView(ADDED_VIEW_ID, List.of()));
+    fixture.runFor(Duration.ofSeconds(1));
+
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
+    commitInput();
+
+    assertThat(fixture.getPublished(ADDED_VIEW_ID)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "G12: an expression that fails in both definitions gives two dead letters",
+      withExceptions = AssertionError.class)
+  void oneCollectorEvaluatesEachEventWhileAReplacementIsProvisional() {
+    setViews(createView(VIEW_ID, List.of()));
+    fixture.append(ProducerKey.ANONYMOUS, 1, 0);
+
+    setViews(createView(VIEW_ID, List.of(Expression.Literal.TRUE)));
+
+    assertThat(getSteps(VIEW_ID).getLogs())
+        .filteredOn(log -> log.getAssignment().contains(EVENT_MILLIS))
+        .hasSizeLessThan(2);
+  }
+
   private static Window createCumulate(long stepMillis) {
     return new Window(Window.Kind.CUMULATE, 86_400_000, stepMillis, 0)
         .withEventTime(Optional.of(TIME));
@@ -96,9 +115,13 @@ class EventTimeStartTest {
 
   /** Commits the collectors and then the dead letters of the one record that is pending. */
   private void commitInput() {
+    commitInput(
+        new EventTimes(
+            EVENT_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(EVENT_MILLIS, 1, 0))));
+  }
+
+  private void commitInput(EventTimes times) {
     fixture.runFor(Duration.ofSeconds(1));
-    EventTimes times =
-        new EventTimes(EVENT_MILLIS, Long.MAX_VALUE, 0, List.of(new StepCount(EVENT_MILLIS, 1, 0)));
     for (boolean isCollector : List.of(true, false)) {
       for (PendingInterval interval : fixture.state.getWindows().listIncompleteIntervals()) {
         if (!interval.getSlices().isEmpty()
@@ -139,25 +162,6 @@ class EventTimeStartTest {
   }
 
   private void setViews(ViewDefinition... views) {
-    fixture.applyAsLeader(
-        new Command.UpdateCatalog(
-            fixture.state.getCatalogVersion(),
-            new Catalog(99, List.of(TABLE), List.of(views), List.of())));
-  }
-
-  static ViewDefinition createView(int id, List<Expression> groupKeys) {
-    return new ViewDefinition(
-        id,
-        "view" + id,
-        "",
-        TABLE_ID,
-        Window.tumble(1000).withEventTime(Optional.of(TIME)),
-        Optional.empty(),
-        Expression.Literal.TRUE,
-        groupKeys,
-        List.of(),
-        Expression.Literal.TRUE,
-        Optional.empty(),
-        List.of());
+    EventTimeCatalog.setViews(fixture, views);
   }
 }
