@@ -73,6 +73,11 @@ public record ProvisionalStart(List<OutputProgress> members, IntFunction<Collect
             ? CollectorStart.alignFirstStart(previous.view().orElseThrow().window(), safeMillis)
             : previous.alignEnd(safeMillis - 1);
     outputs.forEach(output -> output.postponeLatestVersion(startMillis));
+    if (outputs.size() == 1) {
+      // A scan on its own, the only case at feature level 1, never continues its state here.
+      OutputVersion latest = outermost.getLatestVersion().getValue();
+      outermost.switchVersion(startMillis, startMillis, latest.withStateStart(startMillis));
+    }
   }
 
   private List<EventSteps> listPendingScans() {

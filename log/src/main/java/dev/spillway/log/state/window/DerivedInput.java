@@ -141,6 +141,8 @@ public final class DerivedInput {
       if (readMillis == 0 && output.getNextWindowStart() == 0) {
         // The first events of a table decide where its windows of event time begin.
         output.startAt(output.getWindowStart(startMillis));
+        // Only feature level 2 can have a later version here. At level 1, a view that has read
+        // nothing has no window, so its replacement takes the place of the version at time 0.
         view = output.getVersion(startMillis).view().orElseThrow();
       }
       readWindows(view, startMillis, effects);
