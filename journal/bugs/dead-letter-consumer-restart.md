@@ -5,9 +5,11 @@ At its restart, the consumer got `OFFSET_OUT_OF_RANGE`, and skipped five retaine
 
 **Cause.** The committed offset was compared with the start of the whole topic. It stayed behind, because unreadable rows were sent as a batch without records, and librdkafka commits only past records.
 
-**Fix.** A fetch of `dead_letters` is out of range only below a deleted row that the user may read. A group's `lost_rows` uses the rights of the user whose name it starts with.
+**Fix.** A fetch or an event stream of `dead_letters` is out of range only below a deleted row that the user may read. A group's `lost_rows` uses the rights of the user whose name it starts with.
 Unreadable rows at the end of a stream are sent as a control record, so automatic commits advance, also in `window_receipts`.
 
-**Tests.** `LimitedRightsIT.groupThatHasReadItsDeadLettersLosesNoneWhenAnotherTablesExpire`, `DeletedRowsTest`, and `FetchTest.gapIsAControlRecordAlsoForAClientWithCompression`.
+A reader of `window_receipts` whose view has windows longer than the retention had the same bug. Receipts expire in archives that name no view, so feature level 2 records the offsets of each view's last two.
 
-**Cost and limits.** No format changes. Deleted receipts are not recorded by view, so a reader of `window_receipts` that commits only its own rows is out of range once the last of them has expired.
+**Tests.** `LimitedRightsIT.readerThatIsCurrentLosesNoRowWhenThoseOfOtherTablesAndViewsExpire`, `DeletedRowsTest`, `LatestReceiptsTest`, and `FetchTest.gapIsAControlRecordAlsoForAClientWithCompression`.
+
+**Cost and limits.** The snapshot has a name and two offsets for up to 1,024 views. A reader that is two or more of its receipts behind is compared with the whole topic, as is an event stream of the receipts.

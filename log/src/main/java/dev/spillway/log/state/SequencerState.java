@@ -308,6 +308,9 @@ public final class SequencerState {
       upgradeState(entry.version(), Math.max(timeMillis, entryMillis));
     }
     entryVersion = entry.version();
+    if (entryVersion > 9) {
+      results.findStream(ResultIndex.WINDOW_RECEIPTS).orElseThrow().recordReceiptViews();
+    }
     WatermarkUpdater watermarks = new WatermarkUpdater(this);
     advanceTime(entryMillis);
     windows.slices.closeSlices(timeMillis);

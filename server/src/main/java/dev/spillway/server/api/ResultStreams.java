@@ -102,8 +102,8 @@ public interface ResultStreams {
 
   /**
    * Returns at once what is published: at least one batch, and no more past {@code maxBytes}. A
-   * system stream can have gaps, which a batch without rows may span. The result's range of the
-   * dead letters includes deleted offsets that had no readable row.
+   * system stream can have gaps, which a batch without rows may span. Deleted offsets that had no
+   * readable row count as such a gap, and the result's range includes them.
    *
    * @param maxWindowRows if the view's window at {@code offset} has more rows, none is read
    * @param isReadable selects rows by the name of their view, or for dead letters of their table

@@ -74,7 +74,9 @@ public final class LogResultStreams implements ResultStreams {
     return CompletableFuture.supplyAsync(
         () ->
             new Retention(
-                getRange(streamId, 0),
+                streamId == DEAD_LETTERS
+                    ? getReadableRange(getStream(streamId, 0), 0, isReadable)
+                    : getRange(streamId, 0),
                 getStream(streamId, 0).getDeletedRows().listDeletions(isReadable),
                 log.getState().getTimeMillis()),
         mainLoop);
@@ -181,7 +183,10 @@ public final class LogResultStreams implements ResultStreams {
         streamId,
         partition,
         stream -> {
-          OffsetRange range = getReadableRange(stream, partition, isReadable);
+          OffsetRange range =
+              offset < stream.getStartOffset(partition)
+                  ? getReadableRange(stream, partition, isReadable)
+                  : getRange(streamId, partition);
           OffsetGap gap = stream.findNextGap(offset).orElse(null);
           if (gap != null
               && offset >= Math.max(range.startOffset(), gap.startOffsets().get(partition))) {
@@ -221,14 +226,12 @@ public final class LogResultStreams implements ResultStreams {
         });
   }
 
-  /** A reader that is behind only the deleted rows of other tables has lost none. */
+  /** A reader that is behind only the deleted rows of other tables or views has lost none. */
   private static OffsetRange getReadableRange(
       ResultStream stream, int partition, Predicate<String> isReadable) {
-    long startOffset = stream.getStartOffset(partition);
-    if (stream.getId() == DEAD_LETTERS) {
-      startOffset = Math.min(startOffset, stream.getCompleteOffset(partition, isReadable));
-    }
-    return new OffsetRange(startOffset, stream.getEndOffset(partition));
+    return new OffsetRange(
+        Math.min(stream.getStartOffset(partition), stream.getCompleteOffset(partition, isReadable)),
+        stream.getEndOffset(partition));
   }
 
   private static long getFirstRowCount(IndexPage page) {

@@ -182,16 +182,18 @@ class LimitedRightsIT {
   }
 
   @Test
-  void groupThatHasReadItsDeadLettersLosesNoneWhenAnotherTablesExpire(@TempDir Path ownDirectory)
+  void readerThatIsCurrentLosesNoRowWhenThoseOfOtherTablesAndViewsExpire(@TempDir Path ownDirectory)
       throws Exception {
     TopicPartition partition = new TopicPartition("dead_letters", 0);
+    TopicPartition receipts = new TopicPartition("window_receipts", 0);
     try (LocalCluster expiring =
         LocalCluster.builder(ownDirectory)
             .withNodes(1)
             .withSql(SCRIPT.formatted("orders") + SCRIPT.formatted("payments"))
             .withToken(ClusterSecret.generateText())
             .withSetting("user.shop.password", SECRET)
-            .withSetting("user.shop.rights", "dead-letters:orders")
+            .withSetting("user.shop.token", SECRET)
+            .withSetting("user.shop.rights", "dead-letters:orders, read:refunds_total")
             .withSetting("cluster.retention-ms", 5_000)
             .start()) {
       sendDeadLetter(expiring, "orders", 0);
@@ -202,13 +204,17 @@ class LimitedRightsIT {
           Map.of("group.id", "shop:a", "auto.offset.reset", "none", "enable.auto.commit", false));
       try (var consumer =
           new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-        consumer.commitSync(Map.of(partition, new OffsetAndMetadata(1)));
+        consumer.commitSync(
+            Map.of(partition, new OffsetAndMetadata(1), receipts, new OffsetAndMetadata(0)));
         await()
             .atMost(LocalCluster.TIMEOUT)
             .pollInSameThread()
-            .until(() -> consumer.beginningOffsets(Set.of(partition)).get(partition) == 2);
-        assertThat(expiring.getJson(0, "/v1/consumer-groups").at("/lags/0/lost_rows").asText())
-            .isEqualTo("0");
+            .until(
+                () ->
+                    consumer.beginningOffsets(Set.of(partition)).get(partition) == 2
+                        && consumer.beginningOffsets(Set.of(receipts)).get(receipts) > 0);
+        assertThat(expiring.getJson(0, "/v1/consumer-groups").findValuesAsText("lost_rows"))
+            .containsExactly("0", "0");
         expiring.sendWithRetries(
             expiring
                 .createRequest(0, "/v1/retention")
@@ -223,6 +229,22 @@ class LimitedRightsIT {
         consumer.seek(partition, 0);
         assertThatThrownBy(() -> consumer.poll(LocalCluster.TIMEOUT))
             .isInstanceOf(OffsetOutOfRangeException.class);
+
+        expiring.executeSql(0, SCRIPT.formatted("refunds"));
+        consumer.assign(Set.of(receipts));
+        assertThat(
+                await()
+                    .atMost(LocalCluster.TIMEOUT)
+                    .pollInSameThread()
+                    .until(() -> consumer.poll(Duration.ofMillis(200)), rows -> !rows.isEmpty()))
+            .allMatch(receipt -> receipt.value().contains("refunds_total"));
+      }
+      for (var resumed : Map.of("-1:0", 410, "-1:1", 200).entrySet()) {
+        var request =
+            expiring
+                .createRequest(0, "/v1/views/dead_letters/stream")
+                .header("Last-Event-ID", resumed.getKey());
+        assertThat(getStatus(request, SECRET)).isEqualTo(resumed.getValue());
       }
     }
   }
@@ -287,8 +309,11 @@ class LimitedRightsIT {
   }
 
   private static int getStatus(String path, String token) throws Exception {
-    HttpRequest request =
-        cluster.createRequest(0, path).setHeader("Authorization", "Bearer " + token).build();
+    return getStatus(cluster.createRequest(0, path), token);
+  }
+
+  private static int getStatus(HttpRequest.Builder builder, String token) throws Exception {
+    HttpRequest request = builder.setHeader("Authorization", "Bearer " + token).build();
     try (HttpClient http = HttpClient.newHttpClient()) {
       var response = http.send(request, BodyHandlers.ofInputStream());
       response.body().close();

@@ -26,6 +26,7 @@ public final class ResultStream {
   private final long[] endOffsets;
   private final NavigableMap<Integer, ResultHistory> histories = new TreeMap<>();
   private final DeletedRows deletedRows = new DeletedRows();
+  private final LatestReceipts latestReceipts = new LatestReceipts();
   private final List<OffsetGap> gaps = new ArrayList<>();
 
   /** The offset past the latest deleted row of partition 0. */
@@ -107,6 +108,9 @@ public final class ResultStream {
    */
   public long getCompleteOffset(int partition, Predicate<String> isReadable) {
     long completeOffset = getCompleteOffset(partition);
+    if (streamId == ResultIndex.WINDOW_RECEIPTS) {
+      return latestReceipts.getCompleteOffset(completeOffset, isReadable);
+    }
     if (streamId > 0 || deletedRows.getEndOffset() < completeOffset) {
       return completeOffset;
     }
@@ -154,6 +158,14 @@ public final class ResultStream {
 
   void add(PublishedWindows entry) {
     getOrCreateHistory(entry.outputId()).add(entry);
+    if (streamId == ResultIndex.WINDOW_RECEIPTS) {
+      latestReceipts.add(entry.outputName(), entry.receiptOffset(), entry.getEndOffset(true, 0));
+    }
+  }
+
+  /** Makes the stream of receipts record their views from now on, which needs feature level 2. */
+  public void recordReceiptViews() {
+    latestReceipts.startAt(endOffsets[0]);
   }
 
   private ResultHistory getOrCreateHistory(int outputId) {
@@ -242,6 +254,9 @@ public final class ResultStream {
     if (reader.getVersion() > 8) {
       stream.gaps.addAll(reader.readList(OffsetGap::readFrom));
     }
+    if (reader.getVersion() > 9 && stream.streamId == ResultIndex.WINDOW_RECEIPTS) {
+      stream.latestReceipts.restore(reader);
+    }
     return stream;
   }
 
@@ -254,5 +269,8 @@ public final class ResultStream {
       deletedRows.writeTo(writer);
     }
     writer.writeList(gaps, OffsetGap::writeTo);
+    if (streamId == ResultIndex.WINDOW_RECEIPTS && writer.getVersion() > 9) {
+      latestReceipts.writeTo(writer);
+    }
   }
 }

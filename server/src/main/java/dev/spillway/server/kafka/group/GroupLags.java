@@ -74,16 +74,17 @@ public final class GroupLags {
 
   /** A limited reader's groups start with its name, and lose only the rows that it may read. */
   private Position createPosition(String groupId, StreamPartition key, long offset) {
+    Right right = key.streamId() == ResultStreams.DEAD_LETTERS ? Right.DEAD_LETTERS : Right.READ;
     Optional<User> owner =
         Optional.of(groupId)
-            .filter(id -> key.streamId() == ResultStreams.DEAD_LETTERS && id.contains(":"))
+            .filter(id -> key.streamId() < 0 && id.contains(":"))
             .flatMap(id -> security.findUser(id.substring(0, id.indexOf(':'))))
-            .filter(user -> user.hasRightForAnyName(Right.DEAD_LETTERS));
+            .filter(user -> user.hasRightForAnyName(right));
     return new Position(
         key.streamId(),
         key.partition(),
         offset,
-        table -> owner.isEmpty() || owner.get().canReadRows(key.streamId(), table));
+        source -> owner.isEmpty() || owner.get().canReadRows(key.streamId(), source));
   }
 
   private static Map<Subscription, Lag> sumPartitions(
