@@ -15,6 +15,9 @@ retries and clocks, under outages, lost nodes, refusals and slow processing that
 | Level 1 | 1,253 | 753 |
 | Level 2 | 0 | 0 |
 
+The simulator now rejects a late event that was on time at a disruption, and finds the planted `DISRUPTION_IGNORED`. 120 seeds by event time passed. One short run of the promise check, with 3 nodes and 15 faults on four busy cores,
+had three requests that the watermark had to wait for, and no false late event. It failed the limits of recovery, with clients that stalled for up to 40 s. That was not examined.
+
 ## The design
 
 Nothing estimates whether a backlog has ended. Evidence of a backlog creates a *hold*, and each hold expires by itself.
