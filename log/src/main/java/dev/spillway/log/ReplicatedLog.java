@@ -284,6 +284,11 @@ public final class ReplicatedLog {
             getState().getMembership().getPermanentCount(), 1, ChunkDescriptor.REPLICA_COUNT));
   }
 
+  /** See {@link ChunkReplicator#getResultWaitNanos}. */
+  public long getResultWaitNanos() {
+    return replicator.getResultWaitNanos();
+  }
+
   /** Returns whether the free disk space is below what is reserved. */
   public boolean isDiskFull() {
     return store.isFull();

@@ -17,12 +17,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
  * Tells a standby that an owner has stopped. While a closed window waits for results, each node
  * sends heartbeats to its standby, and to those that share its running state. So a long merge is
- * not taken for a stall.
+ * not taken for a stall. A node that cannot store its results sends none.
  *
  * <p>Silence is counted in polls, not in time, so that a pause of the standby itself is none.
  */
@@ -33,6 +34,9 @@ final class OwnerMonitor {
   private static final int MAX_SILENT_POLLS = 6;
 
   private static final int HEARTBEATS_PER_TIMEOUT = 2;
+
+  /** Far above the time for a result's copies in an overload, which a second merge would worsen. */
+  private static final long MAX_RESULT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final NodeContext context;
   private final Exchange exchange;
@@ -104,7 +108,7 @@ final class OwnerMonitor {
         }
       }
     }
-    if (isHeartbeatDue) {
+    if (isHeartbeatDue && context.log().getResultWaitNanos() < MAX_RESULT_WAIT_NANOS) {
       pollsSinceHeartbeat = 0;
       Set<Integer> standbyIds = new TreeSet<>();
       standbyIds.add(assignment.getStandby(context.getNodeId()).nodeId());

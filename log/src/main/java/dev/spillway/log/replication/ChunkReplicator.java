@@ -56,6 +56,7 @@ public final class ChunkReplicator {
     final Map<Integer, Long> lastRequestNanosByNodeId = new HashMap<>();
     final Map<Integer, Long> durationNanosByPeerId = new HashMap<>();
     int lastIncarnation;
+    long startNanos;
     long retryNanos;
     Cancellable timer = () -> {};
 
@@ -125,10 +126,21 @@ public final class ChunkReplicator {
     return writableIds.size() == members.size() || getPlacement().isDurable(writableIds);
   }
 
+  /** Returns how long the oldest result that is not durable has waited for its copies, or 0. */
+  public long getResultWaitNanos() {
+    for (Transfer transfer : transfers.values()) {
+      if (!isInput(transfer)) {
+        return environment.clock().getMonotonicNanos() - transfer.startNanos;
+      }
+    }
+    return 0;
+  }
+
   /** Keeps trying until {@code chunk} is durable, or until {@link #cancelAll}. */
   public void replicate(DiskRecord chunk, Consumer<ChunkDescriptor> onDurable) {
     Transfer transfer = new Transfer(chunk, onDurable);
     transfer.lastIncarnation = state.get().getNodes().getLastIncarnation();
+    transfer.startNanos = environment.clock().getMonotonicNanos();
     transfer.retryNanos = monitor.getTimeoutNanos(chunk.getSize());
     transfers.put(chunk.getKey(), transfer);
     startTimer(transfer);

@@ -10,10 +10,14 @@ import dev.spillway.engine.plan.ViewShape;
 import dev.spillway.engine.plan.Window;
 import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.ProducerKey;
+import dev.spillway.log.state.result.LostEvents;
 import dev.spillway.log.state.result.PublishedWindows;
+import dev.spillway.log.state.time.LostHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -68,5 +72,30 @@ class EventTimeSkipTest {
     assertThat(published)
         .filteredOn(run -> run.getEndMillis() > lostEndMillis + 2 * stepMillis)
         .allMatch(run -> run.skippedCount() == 0);
+  }
+
+  @Test
+  void restoreMarksTheWindowsThatReadAnIncompleteInnerWindow() {
+    Window hop = new Window(Window.Kind.HOP, 600_000, 1000, 0);
+    ViewDefinition plain = EventTimeCatalog.createView(INNER_ID, List.of());
+    ViewDefinition scan = plain.withWindow(hop.withEventTime(plain.window().eventTime()));
+    ViewDefinition view =
+        EventTimeCatalog.createView(VIEW_ID, List.of())
+            .withWindow(Window.tumble(1000))
+            .withShape(new ViewShape.Derived(List.of(scan), List.of(), Optional.empty()));
+    fixture.applyAsLeader(
+        new Command.UpdateCatalog(
+            fixture.state.getCatalogVersion(),
+            new Catalog(99, List.of(EventTimeCatalog.TABLE), List.of(view), List.of())));
+    fixture.state.continueAsNewCluster(2, fixture.timeMillis);
+    long stopMillis = fixture.timeMillis;
+    fixture.advanceTo(stopMillis + 5_000);
+
+    LostEvents lost = fixture.state.getResults().getLostEvents();
+    LostHistory history = fixture.state.getResults().getLostHistory();
+    assertThat(Stream.of(300_000, 700_000))
+        .map(age -> new LostHistory.Interval(stopMillis + age, stopMillis + age + 1000))
+        .map(bounds -> lost.findSpan(view, history, bounds).isPresent())
+        .containsExactly(true, false);
   }
 }

@@ -2,6 +2,7 @@ package dev.spillway.log.state.catalog;
 
 import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.plan.Collector;
+import dev.spillway.engine.plan.PlanComparison;
 import dev.spillway.engine.plan.StepAssignment;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.log.state.command.ClusterSettings;
@@ -63,8 +64,13 @@ public record EventTimeSwitch(
   /** Schedules {@code view}, which exists, and returns the collectors that it lacks. */
   public List<ViewDefinition> applyView(ViewDefinition view) {
     List<ViewDefinition> scans = view.listScans();
+    // A kept collector applies a condition on an added column to all open steps. With any other
+    // change, the steps before the switch would then have parts of both definitions.
     boolean keepsCollectors =
-        scans.stream().allMatch(scan -> continuity.hasSameAggregate(getCollected(scan), scan));
+        scans.stream().allMatch(scan -> PlanComparison.hasSameAggregate(getCollected(scan), scan))
+            || (continuity.hasOnlyAddedConditions(view)
+                && scans.stream()
+                    .allMatch(scan -> continuity.hasSameAggregate(getCollected(scan), scan)));
     if (keepsCollectors && scans.stream().allMatch(this::hasExactCollector) && isLatest(view)) {
       return List.of();
     }

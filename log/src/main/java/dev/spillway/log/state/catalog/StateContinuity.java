@@ -66,6 +66,16 @@ public record StateContinuity(
     return canContinue(previous, scan, PlanComparison::hasSameAggregate);
   }
 
+  /**
+   * Returns whether {@code view} differs from its present definition only by conditions on added
+   * columns.
+   */
+  boolean hasOnlyAddedConditions(ViewDefinition view) {
+    return ColumnBindings.tryRebindView(current.findView(view.id()).orElseThrow(), current, next)
+        .filter(previous -> canContinue(previous, view, PlanComparison::isEquivalent))
+        .isPresent();
+  }
+
   private boolean canContinue(
       ViewDefinition previous,
       ViewDefinition view,

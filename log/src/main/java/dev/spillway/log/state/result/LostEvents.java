@@ -35,7 +35,7 @@ public final class LostEvents {
   }
 
   /** Returns the latest span of lost events that overlaps {@code bounds}, in the view's time. */
-  Optional<LostHistory.Interval> findSpan(
+  public Optional<LostHistory.Interval> findSpan(
       ViewDefinition view, LostHistory history, LostHistory.Interval bounds) {
     if (endMillisByTableId.isEmpty()) {
       return Optional.empty();
@@ -46,11 +46,35 @@ public final class LostEvents {
                 .map(scan -> endMillisByTableId.getOrDefault(scan.tableId(), 0L))
                 .filter(endMillis -> endMillis > 0)
                 .sorted()
-                .map(endMillis -> new LostHistory.Interval(Long.MIN_VALUE, endMillis))
+                .map(endMillis -> createEventTimeSpan(view, history, endMillis))
             // Entries after the backup can have the time of its last one.
             : history.intervals().stream()
                 .map(lost -> new LostHistory.Interval(lost.startMillis() - 1, lost.endMillis()));
     return spans.filter(bounds::overlaps).reduce((_, later) -> later);
+  }
+
+  /**
+   * Long inner windows begin again with the restored cluster. If a lost event can be later than
+   * that, their rows lack it for a whole length, and so do the longer windows that read them.
+   */
+  private static LostHistory.Interval createEventTimeSpan(
+      ViewDefinition view, LostHistory history, long endMillis) {
+    boolean isAfterRestart = endMillis > history.intervals().getLast().endMillis();
+    return new LostHistory.Interval(
+        Long.MIN_VALUE, endMillis + (isAfterRestart ? computeInnerLengthMillis(view) : 0));
+  }
+
+  /** Returns how far the events of a window can precede its start. */
+  private static long computeInnerLengthMillis(ViewDefinition view) {
+    return view.listInputs().stream()
+        .mapToLong(
+            input ->
+                computeInnerLengthMillis(input)
+                    + (view.window().isInherited()
+                        ? 0
+                        : input.window().sizeMillis() - input.window().stepMillis()))
+        .max()
+        .orElse(0);
   }
 
   void restore(WireReader reader) {

@@ -127,7 +127,11 @@ class VoterChangeTest {
       if (delayMillis % 2 == 1 && missingId != 4 && oldId != 4) {
         // With node 4 behind too, a second old disk could hide commits. See journal/old-disks.md.
         cluster.runForMillis(10_000);
-        cluster.start(missingId);
+        if (cluster.logs.values().stream().noneMatch(ReplicatedLog::isServing)) {
+          assertThat(cluster.getAnyLog().getUnreadyReason().orElseThrow())
+              .contains("nodes [%d] may have commits that they all lack".formatted(missingId));
+          cluster.start(missingId);
+        }
       }
 
       cluster.assertNothingLost();
