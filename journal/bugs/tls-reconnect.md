@@ -6,6 +6,6 @@
 
 **Fix.** `TlsAcceptor` runs them in a pool of two to four threads, and skips those of closed connections. Only the connection's timeout of 60 s applies.
 
-**Test.** `TlsAcceptorTest`.
+**Test.** `TlsAcceptorTest`. In one run of the same load, with node and clients on three shared cores, the longest acknowledgement took 0.1 s, no connection was closed, and all streams were open after 29 s.
 
 **Cost.** Two changes of thread for each step of a handshake.

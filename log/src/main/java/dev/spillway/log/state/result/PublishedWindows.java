@@ -127,7 +127,7 @@ public record PublishedWindows(
     return lostSpan.isPresent() || hasJoinedTables();
   }
 
-  private boolean hasJoinedTables() {
+  boolean hasJoinedTables() {
     return OutputId.isDeadLetters(outputId)
         && listChunks().stream().anyMatch(chunk -> !chunk.joinedTableNames().isEmpty());
   }

@@ -3,6 +3,8 @@ package dev.spillway.log.state.result;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -15,6 +17,8 @@ import java.util.stream.Stream;
  * @param endMillis the latest end of a window
  * @param baseOffsets the first offset in each partition
  * @param publishedMillis when the last window was published
+ * @param joinedEndOffsets is empty unless it has dead letters that can quote joined tables. It then
+ *     has the offset past the last row of each {@link DeletedRows#formatSource source}
  */
 public record ResultArchive(
     long chunkId,
@@ -23,10 +27,21 @@ public record ResultArchive(
     long endMillis,
     List<Long> baseOffsets,
     List<Long> endOffsets,
-    long publishedMillis) {
+    long publishedMillis,
+    Map<String, Long> joinedEndOffsets) {
+
+  /** Returns the offset past the last row of each source, in the dead letters of a table. */
+  Map<String, Long> getEndOffsetsBySource(String tableName) {
+    return joinedEndOffsets.isEmpty() ? Map.of(tableName, endOffsets.getFirst()) : joinedEndOffsets;
+  }
 
   /** Returns this archive with the windows of {@code previous} before its own. */
-  ResultArchive prependArchive(ResultArchive previous) {
+  ResultArchive prependArchive(ResultArchive previous, String outputName) {
+    Map<String, Long> mergedOffsets = new TreeMap<>();
+    if (!joinedEndOffsets.isEmpty() || !previous.joinedEndOffsets.isEmpty()) {
+      mergedOffsets.putAll(previous.getEndOffsetsBySource(outputName));
+      mergedOffsets.putAll(getEndOffsetsBySource(outputName));
+    }
     return new ResultArchive(
         chunkId,
         Stream.concat(previous.linkedChunkIds.stream(), linkedChunkIds.stream()).toList(),
@@ -34,7 +49,8 @@ public record ResultArchive(
         Math.max(previous.endMillis, endMillis),
         previous.baseOffsets,
         endOffsets,
-        publishedMillis);
+        publishedMillis,
+        mergedOffsets);
   }
 
   static ResultArchive readFrom(WireReader reader) {
@@ -45,7 +61,16 @@ public record ResultArchive(
         reader.readVarLong(),
         readLongs(reader),
         readLongs(reader),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.getVersion() > 9 ? readEndOffsets(reader) : Map.of());
+  }
+
+  private static Map<String, Long> readEndOffsets(WireReader reader) {
+    Map<String, Long> offsets = new TreeMap<>();
+    for (int count = reader.readCount(); count > 0; count--) {
+      offsets.put(reader.readString(), reader.readVarLong());
+    }
+    return offsets;
   }
 
   void writeTo(WireWriter writer) {
@@ -53,6 +78,10 @@ public record ResultArchive(
     writeLongs(baseOffsets, writer.writeVarLong(startMillis).writeVarLong(endMillis));
     writeLongs(endOffsets, writer);
     writer.writeVarLong(publishedMillis);
+    if (writer.getVersion() > 9) {
+      writer.writeVarInt(joinedEndOffsets.size());
+      joinedEndOffsets.forEach((source, offset) -> writer.writeString(source).writeVarLong(offset));
+    }
   }
 
   private static List<Long> readLongs(WireReader reader) {

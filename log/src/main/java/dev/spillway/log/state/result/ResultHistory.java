@@ -7,6 +7,7 @@ import dev.spillway.log.state.collection.SortedQueue;
 import dev.spillway.log.state.command.Command;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -252,7 +253,10 @@ public final class ResultHistory {
             IntStream.range(0, partitionCount)
                 .mapToObj(partition -> last.getEndOffset(isReceipts, partition))
                 .toList(),
-            last.publishedMillis()));
+            last.publishedMillis(),
+            !isReceipts && archived.stream().anyMatch(PublishedWindows::hasJoinedTables)
+                ? DeletedRows.computeEndOffsets(archived)
+                : Map.of()));
     return true;
   }
 
@@ -267,7 +271,7 @@ public final class ResultHistory {
     updateCounts(added, -1);
     updateCounts(previous, -1);
     chunks.release(previous.chunkId());
-    addArchive(added.prependArchive(previous));
+    addArchive(added.prependArchive(previous, name));
     return true;
   }
 

@@ -190,24 +190,32 @@ public final class ResultStream {
         history -> {
           boolean isExpired = condition.test(history);
           if (isExpired) {
-            deletedRows.addDeletion(
-                streamId == ResultIndex.DEAD_LETTERS ? history.getName() : DeletedRows.ANY_SOURCE,
-                describeNextDeletion(history, nowMillis));
+            recordNextDeletion(history, nowMillis);
           }
           return isExpired;
         });
   }
 
-  private Deletion describeNextDeletion(ResultHistory history, long nowMillis) {
+  private void recordNextDeletion(ResultHistory history, long nowMillis) {
+    boolean isReceipts = streamId == ResultIndex.WINDOW_RECEIPTS;
+    String source = isReceipts ? DeletedRows.ANY_SOURCE : history.getName();
+    Map<String, Long> endOffsetsBySource;
+    long endMillis;
     if (history.getArchives().isEmpty()) {
       PublishedWindows entry = history.getEntries().getFirst();
-      return new Deletion(
-          entry.getEndOffset(streamId == ResultIndex.WINDOW_RECEIPTS, 0),
-          entry.getEndMillis(),
-          nowMillis);
+      endOffsetsBySource =
+          entry.hasJoinedTables()
+              ? DeletedRows.computeEndOffsets(List.of(entry))
+              : Map.of(source, entry.getEndOffset(isReceipts, 0));
+      endMillis = entry.getEndMillis();
+    } else {
+      ResultArchive archive = history.getArchives().getFirst();
+      endOffsetsBySource = archive.getEndOffsetsBySource(source);
+      endMillis = archive.endMillis();
     }
-    ResultArchive archive = history.getArchives().getFirst();
-    return new Deletion(archive.endOffsets().getFirst(), archive.endMillis(), nowMillis);
+    endOffsetsBySource.forEach(
+        (name, offset) ->
+            deletedRows.addDeletion(name, new Deletion(offset, endMillis, nowMillis)));
   }
 
   /** Earlier releases kept only an offset. Those windows ended before later ones were published. */

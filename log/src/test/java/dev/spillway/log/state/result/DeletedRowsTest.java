@@ -2,10 +2,12 @@ package dev.spillway.log.state.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.codec.Format;
 import dev.spillway.codec.WireReader;
 import dev.spillway.codec.WireWriter;
 import dev.spillway.log.state.chunk.ChunkTable;
 import dev.spillway.log.state.command.ChunkDescriptor;
+import dev.spillway.log.state.command.Command;
 import dev.spillway.log.state.command.ProposalId;
 import dev.spillway.log.state.command.ProposalKind;
 import dev.spillway.log.state.command.SequencerEntry;
@@ -13,6 +15,8 @@ import dev.spillway.log.state.result.DeletedRows.Deletion;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeletedRowsTest {
   private final ChunkTable chunks = new ChunkTable();
@@ -67,6 +71,37 @@ class DeletedRowsTest {
     assertThat(stream.getCompleteOffset(0, "orders"::equals)).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletionOfAJoinConcernsOnlyTheReadersOfAllItsTables(boolean isArchived) {
+    publishRows(-1, "orders", 1_000);
+    publishRows(-1, "orders", 2_000, "sellers");
+    if (isArchived) {
+      ResultHistory history = stream.getHistories().get(-1);
+      assertThat(history.archiveEntries(createArchiveCommand(1_000), 1)).isTrue();
+      long previousId = history.getArchives().getFirst().chunkId();
+      var extension = new Command.ExtendArchive(previousId, createArchiveCommand(2_000));
+      assertThat(history.extendArchive(extension, 1)).isTrue();
+    }
+    int version = Format.SEQUENCER_ENTRY.getVersion(2);
+    WireWriter writer = new WireWriter().setVersion(version);
+    stream.writeTo(writer);
+    ResultStream restored =
+        new WireReader(writer.toBuffer())
+            .readWithVersion(version, source -> ResultStream.readFrom(chunks, source));
+
+    restored.expireWhile(50_000, _ -> true);
+
+    assertThat(restored.getCompleteOffset(0, "orders"::equals)).isEqualTo(5);
+    assertThat(restored.getCompleteOffset(0, List.of("orders", "sellers")::contains)).isEqualTo(10);
+  }
+
+  private static Command.ArchiveResults createArchiveCommand(long startMillis) {
+    long chunkId = ProposalId.create(1, ProposalKind.RESULT, startMillis + 1);
+    var chunk = new ChunkDescriptor(chunkId, 10, 0, List.of(0), 1);
+    return new Command.ArchiveResults(ResultIndex.DEAD_LETTERS, -1, startMillis, 1, chunk, false);
+  }
+
   @Test
   void theOldestOfManyTablesAreMerged() {
     DeletedRows deleted = new DeletedRows();
@@ -79,12 +114,13 @@ class DeletedRowsTest {
         .containsExactly(new Deletion(976, 976, 976));
   }
 
-  private void publishRows(int outputId, String table, long startMillis) {
+  private void publishRows(int outputId, String table, long startMillis, String... joinedTables) {
     long chunkId = ProposalId.create(1, ProposalKind.RESULT, startMillis);
     chunks.add(new ChunkDescriptor(chunkId, 10, 0, List.of(0), 1), 1);
     long offset = stream.assignOffsets(0, 5);
     var part =
-        new PublishedWindows.Part(offset, List.of(new PublishedWindows.Chunk(offset, 5, chunkId)));
+        new PublishedWindows.Part(
+            offset, List.of(new PublishedWindows.Chunk(offset, 5, chunkId, List.of(joinedTables))));
     stream.add(
         new PublishedWindows(
             outputId,
