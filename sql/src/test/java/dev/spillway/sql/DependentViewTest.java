@@ -184,6 +184,81 @@ class DependentViewTest {
         .containsExactly("id", "coupon");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY t) AS n FROM refunds %s) WHERE n = 1",
+        "SELECT DISTINCT * FROM refunds %s"
+      })
+  void repairConditionKeepsTheStateOfADeduplicationWithStar(String query) {
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS " + query;
+    Catalog catalog = PLANNER.apply(Catalog.EMPTY, REFUNDS + view.formatted(""));
+
+    String statement = view.formatted("WHERE COALESCE(repair_for, 'v') = 'v'");
+
+    // After an earlier ALTER TABLE, the stored text already lists the columns.
+    for (Catalog previous :
+        List.of(catalog, PLANNER.apply(catalog, "ALTER TABLE refunds ADD coupon STRING"))) {
+      Catalog next =
+          PLANNER.apply(previous, "ALTER TABLE refunds ADD repair_for STRING;" + statement);
+
+      assertThat(getView(next, "v").sql()).contains("COALESCE(repair_for");
+      assertThat(
+              PlanComparison.isEquivalent(
+                  getView(catalog, "v"),
+                  AddedColumns.removeConditions(getView(next, "v"), previous, next)))
+          .isTrue();
+      assertThat(PLANNER.apply(next, statement)).isEqualTo(next);
+    }
+  }
+
+  @Test
+  void addedColumnOfANamedQueryKeepsTheStateOfADeduplication() {
+    String query = "CREATE OR REPLACE VIEW selected AS SELECT %s FROM refunds;";
+    Catalog catalog =
+        PLANNER.apply(
+            Catalog.EMPTY,
+            REFUNDS + query.formatted("id, t") + DEDUPLICATION.replace("refunds", "selected"));
+
+    Catalog next = PLANNER.apply(catalog, query.formatted("id, t, amount"));
+
+    assertThat(PlanComparison.isEquivalent(getView(catalog, "v"), getView(next, "v"))).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT * FROM refunds",
+        "-- *\r\n\tselect\r\n\tdistinct r.*, id * 2 AS doubled\nfrom refunds AS r",
+        "WITH d AS (SELECT DISTINCT * FROM refunds) SELECT id FROM d"
+      })
+  void addedColumnKeepsTheKeysOfSelectDistinct(String query) {
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS " + query;
+    Catalog catalog = PLANNER.apply(Catalog.EMPTY, REFUNDS + view);
+
+    for (String type : List.of("STRING", "ARRAY<STRING>")) {
+      Catalog next = PLANNER.apply(catalog, "ALTER TABLE refunds ADD coupon " + type);
+
+      assertThat(PlanComparison.isEquivalent(getView(catalog, "v"), getView(next, "v"))).isTrue();
+    }
+    Catalog altered = PLANNER.apply(catalog, "ALTER TABLE refunds ADD coupon STRING");
+    assertThat(PLANNER.apply(altered, view)).isEqualTo(altered);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"id | *", "* | id, amount, t, coupon"})
+  void otherSelectListOfADeduplicationPublishesAnAddedColumn(String before, String after) {
+    String view = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT DISTINCT %s FROM refunds";
+    Catalog catalog = PLANNER.apply(Catalog.EMPTY, REFUNDS + view.formatted(before));
+
+    Catalog next =
+        PLANNER.apply(catalog, "ALTER TABLE refunds ADD coupon STRING;" + view.formatted(after));
+
+    assertThat(listColumnNames(next, "v")).contains("coupon");
+  }
+
   @Test
   void readerOfSomeColumnsHasTheAggregatesOfAnInnerDeduplication() {
     Catalog catalog =

@@ -359,9 +359,10 @@ public final class CatalogEditor {
   /** See {@link ViewUpdater#findTextWithSameColumns}. A reader then gets that text too. */
   private void retainDeduplicatedColumns(ViewUpdater updater) {
     Catalog catalog = getCatalog();
+    Set<String> outdatedNames = collectOutdatedViews();
     for (ViewDefinition view : ViewGraph.sortUpstreamFirst(views)) {
       Optional<String> sql =
-          updater.findTextWithSameColumns(view, findChanges(view, catalog, Set.of()), catalog);
+          updater.findTextWithSameColumns(view, findChanges(view, catalog, outdatedNames), catalog);
       if (sql.isPresent()) {
         List<TableDefinition> bound = Objects.requireNonNull(boundTables.get(view.name()));
         ViewCompiler compiler = levels.selectCompiler(view.name(), sql.get(), catalog);

@@ -58,14 +58,17 @@ final class PlanLevels {
   }
 
   private boolean continuesState(ViewDefinition view, Catalog catalog) {
-    ViewDefinition unconditional = AddedColumns.removeConditions(view, initial, catalog);
     return hasRunningState(view)
         && findRunningPlan(view.name(), catalog)
-            .filter(
-                running ->
-                    PlanComparison.canContinueState(running, view)
-                        || PlanComparison.canContinueState(running, unconditional))
+            .filter(running -> canContinueState(running, view, catalog))
             .isPresent();
+  }
+
+  /** Predicts the sequencer's decision. {@code running} is rebound to {@code catalog}. */
+  boolean canContinueState(ViewDefinition running, ViewDefinition view, Catalog catalog) {
+    return PlanComparison.canContinueState(running, view)
+        || PlanComparison.canContinueState(
+            running, AddedColumns.removeConditions(view, initial, catalog));
   }
 
   private boolean copiesState(ViewDefinition scan, List<String> upstreamNames, Catalog catalog) {

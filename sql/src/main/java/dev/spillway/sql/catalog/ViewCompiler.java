@@ -12,6 +12,7 @@ import dev.spillway.sql.diagnostic.PlanningBudget;
 import dev.spillway.sql.diagnostic.SqlException;
 import dev.spillway.sql.parser.ScriptParser;
 import dev.spillway.sql.query.QueryBinder;
+import dev.spillway.sql.query.SelectItem;
 import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,6 +106,22 @@ public record ViewCompiler(UserFunctions userFunctions) {
   private QueryBinder.BoundQuery bindText(String name, String sql, Catalog catalog) {
     return new QueryBinder(catalog, userFunctions)
         .bindView(name, ScriptParser.parse(sql).getFirst());
+  }
+
+  /** Returns the items of the SELECT lists of {@code sql}, up to its first error. */
+  List<SelectItem> listSelectItems(String name, String sql, Catalog catalog) {
+    PlanningBudget.checkTime();
+    QueryBinder binder = new QueryBinder(catalog, userFunctions);
+    try {
+      return PlanningBudget.run(
+          () -> {
+            binder.bindView(name, ScriptParser.parse(sql).getFirst());
+            return binder.listSelectItems();
+          });
+    } catch (SqlException e) {
+      // The error can be that of an added column, such as an array in SELECT DISTINCT *.
+      return binder.listSelectItems();
+    }
   }
 
   /**

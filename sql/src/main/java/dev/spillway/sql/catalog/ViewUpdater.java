@@ -7,6 +7,7 @@ import dev.spillway.engine.plan.TableDefinition;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.engine.plan.WatermarkDefinition;
 import dev.spillway.sql.diagnostic.SqlException;
+import dev.spillway.sql.query.SelectItem;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,24 +51,41 @@ final class ViewUpdater {
   /**
    * Returns a text with only the present columns of {@code view}, if its {@code *} would otherwise
    * add one to the running state of a deduplication. That state would have to begin again, and its
-   * keys would be published twice.
+   * keys would be published twice. A text with other SELECT lists asks for other columns, and is
+   * left as it is.
    */
   Optional<String> findTextWithSameColumns(ViewDefinition view, Changes changes, Catalog catalog) {
     ViewDefinition running = initial.findView(view.id()).orElse(null);
     if (running == null
-        || (changes.tables.isEmpty() && !statedNames.contains(view.name()))
+        || (changes.tables.isEmpty()
+            && !changes.isUpstreamReplaced
+            && !statedNames.contains(view.name()))
         || running.listScans().stream().noneMatch(scan -> scan.window().hasRunningState())
-        || !view.sql().contains("*")) {
+        || !view.sql().contains("*")
+        || canContinue(running, view.sql(), catalog)) {
       return Optional.empty();
     }
-    String sql = ViewTexts.selectColumns(view.sql(), running);
-    boolean isRestated = ViewCompiler.hasSameQuery(running.sql(), view.sql());
-    if ((isRestated || ViewCompiler.hasSameQuery(running.sql(), sql))
-        && !canContinue(running, view.sql(), catalog)
-        && canContinue(running, sql, catalog)) {
-      return Optional.of(sql);
-    }
-    return Optional.empty();
+    List<SelectItem> runningItems = listSelectItems(view.name(), running.sql(), initial);
+    List<SelectItem> items = listSelectItems(view.name(), view.sql(), catalog);
+    String sql =
+        ViewTexts.selectColumns(
+            ViewTexts.expandDistinctStars(view.sql(), items, runningItems), running);
+    boolean hasSameSelectLists =
+        ViewCompiler.hasSameQuery(running.sql(), view.sql())
+            || hasSameNames(runningItems, items)
+            || hasSameNames(runningItems, listSelectItems(view.name(), sql, catalog));
+    return Optional.of(sql).filter(_ -> hasSameSelectLists && canContinue(running, sql, catalog));
+  }
+
+  private List<SelectItem> listSelectItems(String viewName, String sql, Catalog catalog) {
+    return levels.selectCompiler(viewName, sql, catalog).listSelectItems(viewName, sql, catalog);
+  }
+
+  private static boolean hasSameNames(List<SelectItem> left, List<SelectItem> right) {
+    return left.stream()
+        .map(SelectItem::getStatedName)
+        .toList()
+        .equals(right.stream().map(SelectItem::getStatedName).toList());
   }
 
   private boolean canContinue(ViewDefinition running, String sql, Catalog catalog) {
@@ -76,7 +94,7 @@ final class ViewUpdater {
         && levels
             .selectCompiler(running.name(), sql, catalog)
             .tryCompileText(running.name(), sql, catalog)
-            .filter(compiled -> PlanComparison.canContinueState(rebound.get(), compiled))
+            .filter(compiled -> levels.canContinueState(rebound.get(), compiled, catalog))
             .isPresent();
   }
 

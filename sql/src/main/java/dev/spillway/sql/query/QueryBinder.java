@@ -20,7 +20,9 @@ import dev.spillway.sql.parser.ScriptParser;
 import dev.spillway.sql.udf.UserFunctions;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -112,6 +114,9 @@ public final class QueryBinder {
   /** Whether the statement whose text is being bound is that of a MATERIALIZED VIEW. */
   private boolean isTextMaterialized;
 
+  /** By node, because a WITH item is bound once for each of its readers. */
+  private final Map<SqlNode, SelectItem> selectItems = new LinkedHashMap<>();
+
   private int queryDepth;
 
   public QueryBinder(Catalog catalog, UserFunctions userFunctions) {
@@ -137,6 +142,13 @@ public final class QueryBinder {
       }
     }
     return new BoundQuery(relation, query, statement.isMaterialized());
+  }
+
+  /**
+   * Returns the items that {@link #bindView} has bound in the view's own text, also if it threw.
+   */
+  public List<SelectItem> listSelectItems() {
+    return List.copyOf(selectItems.values());
   }
 
   /** Binds the query of one statement, or throws all errors that it has found in it. */
@@ -477,6 +489,10 @@ public final class QueryBinder {
       if (added.isPresent()) {
         sizeLimit.add(item, added.get().stream().map(NamedExpression::expression).toList());
         fields.addAll(added.get());
+        if (viewPath.size() == 1) {
+          List<String> names = added.get().stream().map(NamedExpression::name).toList();
+          selectItems.put(item, new SelectItem(item, select.isDistinct(), names));
+        }
       }
     }
     if (!isComplete) {
