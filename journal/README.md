@@ -33,6 +33,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup and restore](backup-and-restore.md)
 - [Feature levels](feature-levels.md)
 - [The time to recover from a restart of all nodes](restart-time.md)
+- [Two old disks among five voters](old-disks.md)
+- [Windows that lack lost events](incomplete-windows.md)
 
 ## Slow and failed nodes
 
@@ -60,6 +62,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [When to separate a table's scans](scan-separation.md)
 - [Static executor pools, and views that wait](udf-isolation.md)
 - [The scope of a poison mark](poison-marks.md)
+- [A UDF's exception counts only in a process of its own](confirmed-failures.md)
 
 ## Merging and results
 
@@ -78,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Measured memory instead of predicted bounds](measured-memory.md)
 - [No out-of-memory exit](memory-bounds.md), superseded by the previous entry
 - [Admission control, the warm-up and large results](merge.md)
+- [Bounding what background work and reads load](memory-budgets.md)
 
 ## SQL and state
 
@@ -92,6 +96,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [Views over views](views-over-views.md)
 - [Materialized views](materialized-views.md)
 - [Updating views and deduplication](updating-views.md)
+- [Changes of definitions](changes-of-definitions.md)
+- [Moving and splitting conditions](guard-rule.md)
+- [Holding the watermark through faults](watermark-holds.md)
 
 ## Engine and input
 

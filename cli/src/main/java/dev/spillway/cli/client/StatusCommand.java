@@ -2,6 +2,7 @@ package dev.spillway.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.spillway.codec.Release;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -80,6 +81,12 @@ public final class StatusCommand extends ClientCommand {
             status.path("worker_count"),
             leader.isNull() ? "unknown" : "node " + leader,
             status.path("feature_level"));
+    if (status.path("feature_level").asInt() < Release.CURRENT.maxLevel()) {
+      getOutput()
+          .printf(
+              "upgrade: the fixes of feature level %d apply only after 'spillway upgrade'%n",
+              Release.CURRENT.maxLevel());
+    }
     printNodes(status);
     status
         .at("/placement/warnings")

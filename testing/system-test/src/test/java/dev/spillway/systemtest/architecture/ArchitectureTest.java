@@ -17,6 +17,7 @@ import com.tngtech.archunit.core.domain.JavaConstructor;
 import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.spillway.codec.Release;
 import dev.spillway.engine.aggregate.KeyIndex;
 import dev.spillway.engine.batch.BatchRange;
 import dev.spillway.engine.expression.EvaluationProgress;
@@ -131,7 +132,7 @@ class ArchitectureTest {
               KeyDecoder.class,
               RowText.class),
           "cli",
-          List.of(ByteArena.class, JsonCursor.class, SqlFile.class),
+          List.of(ByteArena.class, JsonCursor.class, Release.class, SqlFile.class),
           "worker",
           List.of(BatchRange.class, EvaluationProgress.class));
 

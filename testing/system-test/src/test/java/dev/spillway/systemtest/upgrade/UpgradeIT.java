@@ -81,7 +81,8 @@ class UpgradeIT {
       int round = SalesClient.ARCHIVED_ROUND_COUNT;
       client.sendProduct(round);
       client.sendSales(round++);
-      assertThat(cluster.getStatus().path("feature_level").asInt()).isEqualTo(1);
+      assertThat(CommandProcess.run(directory, "status", "--url=" + cluster.getHttpUri(0)).output())
+          .contains("feature level 1", "apply only after 'spillway upgrade'");
 
       assertThat(
               CommandProcess.run(directory, "upgrade", "--url=" + cluster.getHttpUri(0)).output())
