@@ -7,10 +7,16 @@ import dev.spillway.log.state.command.BatchDescriptor;
 import dev.spillway.log.state.command.ProducerKey;
 import dev.spillway.log.state.input.Availability.Refusals;
 import dev.spillway.log.state.producer.AppendResult.Status;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WatermarkTest {
   private static final long DELAY_MILLIS = WatermarkDriver.DELAY_MILLIS;
@@ -24,8 +30,10 @@ class WatermarkTest {
   private long inputDelayMillis;
   private long oldestMillis = Long.MAX_VALUE;
 
-  @Test
-  void followsTheLesserOfEventAndArrivalTimeAndThenTheClock() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followsTheLesserOfEventAndArrivalTimeAndThenTheClock(int featureLevel) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     runFor(20_000, () -> {});
     assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.NO_INPUT);
 
@@ -40,8 +48,10 @@ class WatermarkTest {
     assertThat(driver.watermark.getMillis()).isEqualTo(driver.previousMillis - DELAY_MILLIS);
   }
 
-  @Test
-  void tableWithoutInputBecomesIdleAfterTheFirstBatchOfAJoinedOne() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void tableWithoutInputBecomesIdleAfterTheFirstBatchOfAJoinedOne(int featureLevel) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     Watermark joined = new Watermark();
     Runnable startWithJoined = () -> driver.watermark.startWith(joined, nowMillis);
     runFor(20_000, startWithJoined);
@@ -66,10 +76,14 @@ class WatermarkTest {
     assertThat(driver.watermark.getMillis()).isEqualTo(slowMillis[0] - DELAY_MILLIS);
     assertThat(driver.watermark.findWait().orElseThrow().writer())
         .contains("partition 0 of Kafka producer 2 via node 0");
+    // 110 ticks: the hold of 10 s, the resolution of HoldQueue, and the processing of a batch.
+    Deque<Long> slowHistory = new ArrayDeque<>(Collections.nCopies(110, slowMillis[0]));
     runFor(
         60_000,
         () -> {
-          assertThat(driver.watermark.getMillis()).isLessThan(slowMillis[0]);
+          slowHistory.addLast(slowMillis[0]);
+          assertThat(driver.watermark.getMillis())
+              .isBetween(slowHistory.removeFirst() - DELAY_MILLIS - 2000, slowMillis[0] - 1);
           slowMillis[0] = Math.min(nowMillis, slowMillis[0] + 3 * TICK_MILLIS);
           write(FAST, nowMillis);
           write(SLOW, slowMillis[0]);
@@ -78,7 +92,30 @@ class WatermarkTest {
   }
 
   @Test
-  void standsWhileAProducerIsRefused() {
+  void followsTheSlowestBacklogAfterAnOutageAtLevel1() {
+    driver = new WatermarkDriver(1, nowMillis);
+    runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
+    long[] slowMillis = {driver.previousMillis};
+    nowMillis += 60_000;
+    update(true);
+
+    runFor(8_000, () -> write(FAST, nowMillis));
+    assertThat(driver.watermark.getMillis()).isEqualTo(slowMillis[0] - DELAY_MILLIS);
+    while (slowMillis[0] < nowMillis) {
+      slowMillis[0] = Math.min(nowMillis + TICK_MILLIS, slowMillis[0] + 3 * TICK_MILLIS);
+      write(FAST, nowMillis);
+      write(SLOW, slowMillis[0]);
+      update(false);
+      assertThat(driver.watermark.getMillis())
+          .isBetween(slowMillis[0] - DELAY_MILLIS - 2000, slowMillis[0]);
+    }
+    assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 11000", "2, 36000"})
+  void standsWhileAProducerIsRefused(int featureLevel, long waitMillis) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     runFor(3_000, () -> List.of(FAST, SLOW).forEach(producer -> write(producer, nowMillis)));
     long heldMillis = driver.watermark.getMillis();
 
@@ -90,7 +127,7 @@ class WatermarkTest {
         });
     assertThat(driver.watermark.getMillis()).isEqualTo(heldMillis);
 
-    runFor(36_000, () -> write(FAST, nowMillis));
+    runFor(waitMillis, () -> write(FAST, nowMillis));
     assertThat(driver.watermark.getMillis())
         .as("after the refused producer has gone")
         .isEqualTo(driver.previousMillis - DELAY_MILLIS);
@@ -112,8 +149,10 @@ class WatermarkTest {
     assertThat(driver.watermark.getMillis()).isLessThan(receivedMillis - 1000);
   }
 
-  @Test
-  void steadyStragglersAreNoBacklog() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void steadyStragglersAreNoBacklog(int featureLevel) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     Runnable writeBoth =
         () -> {
           write(FAST, nowMillis);
@@ -242,8 +281,10 @@ class WatermarkTest {
     assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
   }
 
-  @Test
-  void waitsTheIdleTimeoutForProducersWithoutIdentity() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitsTheIdleTimeoutForProducersWithoutIdentity(int featureLevel) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     Runnable write = () -> write(ProducerKey.forIdempotencyKey("key"), nowMillis);
     runFor(3_000, write);
     update(true);
@@ -255,8 +296,10 @@ class WatermarkTest {
     assertThat(driver.watermark.getMode()).isEqualTo(Watermark.Mode.EVENT_TIME);
   }
 
-  @Test
-  void waitsAtMostFiveMinutesForAConnectTask() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitsAtMostFiveMinutesForAConnectTask(int featureLevel) {
+    driver = new WatermarkDriver(featureLevel, nowMillis);
     Runnable writeAndLag =
         () -> {
           write(FAST, nowMillis);
