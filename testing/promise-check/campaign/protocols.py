@@ -47,6 +47,7 @@ class RetryingClient:
         self._deadline = deadline
         self._address = addresses[0]
         self._answered_address: str | None = None
+        self.refusal_count = 0
 
     def is_connected(self) -> bool:
         """Returns whether the node of the next attempt has answered the last request."""
@@ -74,6 +75,8 @@ class RetryingClient:
             if status not in (NO_RESPONSE, *RETRIABLE_STATUSES):
                 self._answered_address = self._address
                 break
+            if status in RETRIABLE_STATUSES:
+                self.refusal_count += 1
             self.select_random_node()
             time.sleep(RETRY_DELAY_SECONDS)
         return status, text

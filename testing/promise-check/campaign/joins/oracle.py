@@ -20,7 +20,12 @@ from .expected_results import (
     list_sales,
 )
 from .history import History
-from .watermark import WATERMARK_DELAY_MILLIS, check_late_events, check_window_lateness
+from .watermark import (
+    WATERMARK_DELAY_MILLIS,
+    check_late_events,
+    check_window_lateness,
+    list_hold_intervals,
+)
 
 MAX_STALL_SECONDS = 30
 
@@ -170,14 +175,21 @@ def check_recovery(history: History) -> list[str]:
         progress_times[f"producer {request['producer']}"].append(request["time"])
         if request["status"] != 200:
             violations.append(f"final status {request['status']}: {request['response']}")
-    # The windows of the other views wait for producers, so check_window_lateness has their limit.
-    for view in (view for view in VIEWS if not view.is_by_event_time):
-        for window in history.windows.read(view=view.name):
-            progress_times[f"stream of {view.name}"].append(window["time"])
+    for window in history.windows.read():
+        progress_times[f"stream of {window['view']}"].append(window["time"])
+    # During a hold of the watermark, check_window_lateness limits the streams by event time.
+    hold_intervals = list_hold_intervals(history)
+    holds_by_client = {
+        f"stream of {view.name}": hold_intervals for view in VIEWS if view.is_by_event_time
+    }
     stalls = [
         (end - start, client, start)
         for client, times in progress_times.items()
         for start, end in pairwise(times)
+        if not any(
+            hold_start <= end and start <= hold_end
+            for hold_start, hold_end in holds_by_client.get(client, [])
+        )
     ]
     print_counts({"joins: longest stall in ms of one client": round(max(stalls)[0] * 1000)})
     return violations + [

@@ -83,6 +83,7 @@ class Producer:
         headers = {"Producer-Id": self._producer_id, "Producer-Sequence": str(self._sequence)}
         body = "\n".join(map(json.dumps, records)).encode()
         send_time, is_connected = time.time(), self._client.is_connected()
+        previous_refusal_count = self._client.refusal_count
         status, response = self._client.deliver_request(path, TIMEOUT_SECONDS, headers, body)
         self._sequence += 1
         self._history.requests.append(
@@ -91,6 +92,7 @@ class Producer:
             records=records,
             send_time=send_time,
             is_connected=is_connected,
+            was_refused=self._client.refusal_count > previous_refusal_count,
             status=status,
             response=response,
         )

@@ -15,6 +15,21 @@ DETECTION_MILLIS = 1500
 # The hold after a fault, and the one after the last delayed batch.
 HOLD_SECONDS = 2 * 10
 MAX_LATENESS_SECONDS = 30
+# The longest wait for a writer after a fault or a refusal.
+MAX_WAIT_SECONDS = 70
+
+
+def list_hold_intervals(history: History) -> list[tuple[float, float]]:
+    """Returns the start and end of each time in which a fault or refusal may hold the watermark."""
+    faults = [
+        (fault["time"], fault["time"] + fault.get("seconds", 0))
+        for fault in history.faults.read(kind="fault")
+    ]
+    refusals = [
+        (request["send_time"], request["time"])
+        for request in history.requests.read(was_refused=True)
+    ]
+    return [(start, end + MAX_WAIT_SECONDS) for start, end in faults + refusals]
 
 
 def check_late_events(history: History, dead_letters: list[JsonObject]) -> list[str]:
