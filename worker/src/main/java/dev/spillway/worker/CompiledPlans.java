@@ -55,6 +55,11 @@ final class CompiledPlans {
     evictedPlansById.put(planId, writer.toArray());
   }
 
+  /** Requires that the plan is compiled. */
+  int getFeatureLevel(int planId) {
+    return Objects.requireNonNull(entriesById.get(planId)).plan.featureLevel();
+  }
+
   @Nullable TaskExecutor findExecutor(int planId) {
     Entry entry = entriesById.get(planId);
     if (entry != null) {

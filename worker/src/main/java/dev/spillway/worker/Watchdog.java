@@ -77,7 +77,7 @@ final class Watchdog implements TaskClock {
     JarCache cache = new JarCache(Path.of(System.getProperty(JarCache.DIRECTORY_PROPERTY)));
     udfs =
         new ExecutorUdfLoader(
-            new JarDownloader(cache, nodes, dialer), this::isRunningRealTask, sharedProcess);
+            new JarDownloader(cache, nodes, dialer), this::recordFailedCall, sharedProcess);
   }
 
   /** Starts to watch the thread that created this object. */
@@ -242,10 +242,15 @@ final class Watchdog implements TaskClock {
     }
   }
 
-  private boolean isRunningRealTask() {
+  /** Returns false, and records nothing, if the input is synthetic. */
+  private boolean recordFailedCall() {
     WorkerSession current = session;
     Evaluation evaluation = current == null ? null : current.getEvaluation();
-    return evaluation != null && evaluation.isTask() && !Objects.equals(current, syntheticSession);
+    if (evaluation == null || !evaluation.isTask() || Objects.equals(current, syntheticSession)) {
+      return false;
+    }
+    evaluation.hasFailedCall = true;
+    return true;
   }
 
   private static boolean isExitCall(StackTraceElement frame) {

@@ -86,6 +86,8 @@ public final class WorkerSession implements ConnectionListener {
      */
     volatile boolean hasRunInitializer;
 
+    boolean hasFailedCall;
+
     private Evaluation(RouterMessage message, EvaluationProgress progress) {
       this.message = message;
       this.progress = progress;
@@ -258,6 +260,11 @@ public final class WorkerSession implements ConnectionListener {
     ByteBuffer partial = executor.tryExecute(ranges, TaskLimits.forPartialBytes(maxPartialBytes));
     setEvaluation(null);
     hasLastEvaluationRunInitializer = running.hasRunInitializer;
+    if (running.hasFailedCall
+        && message instanceof RunTask task
+        && plans.getFeatureLevel(task.planId()) > 1) {
+      send(new WorkerMessage.CallFailed(task.taskId()));
+    }
     return partial;
   }
 

@@ -136,6 +136,22 @@ class SharedProcessTest {
     }
   }
 
+  @Test
+  void callsThatHaveThrownOnTheNodesGiveEachWorkerAProcess() throws Exception {
+    for (int count = 0; count < 3; count++) {
+      link.connection.send(new LauncherRequest.CallFailed().encode());
+    }
+    Peer worker = launchWorkers(1L, 2L).getFirst();
+    worker.connection.send(new RouterMessage.LoadPlan(1, 0, PLAN.withFeatureLevel(2)).encode());
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(WorkerMessage.PlanReady.class);
+
+    assertCompletes(worker, "a");
+    WorkerProcessTest.sendTask(worker, 2, 600_000, false, "throw");
+
+    assertThat(worker.receiveWorkerMessage()).isEqualTo(new WorkerMessage.CallFailed(2));
+    assertThat(worker.receiveWorkerMessage()).isInstanceOf(WorkerMessage.TaskCompleted.class);
+  }
+
   private static void assertIsUnconfirmed(Peer worker) throws InterruptedException {
     WorkerProcessTest.sendTask(worker, 1, 600_000, false, "a", "throw");
     assertThat(worker.receiveWorkerMessage())

@@ -60,6 +60,9 @@ final class ExecutorSupervisor {
   interface Listener {
     void onJoined(RemoteExecutor executor);
 
+    /** A UDF has thrown in the first attempt of a task. */
+    void onCallFailed();
+
     /** The executor's process must end, even if it is paused. */
     void onEvicted(RemoteExecutor executor);
   }
@@ -230,6 +233,12 @@ final class ExecutorSupervisor {
         dispatcher.scheduleDispatch();
       }
       case WorkerMessage.TaskDeferred(long taskId) -> dispatcher.deferAttempt(executor, taskId);
+      case WorkerMessage.CallFailed(long taskId) -> {
+        // The launcher has counted the failure that a repeated attempt confirms.
+        if (executor.getCurrentAttempt(taskId).task.totalAttemptCount == 1) {
+          listener.onCallFailed();
+        }
+      }
       case TaskFailed report -> {
         // Throws unless it names the executor's current task.
         var _ = executor.getCurrentAttempt(report.taskId());

@@ -224,6 +224,7 @@ public final class Router implements JobRunner {
         canHedge && !StragglerMonitor.isOverloaded(backlogMillis), nowNanos);
     dispatcher.poison.checkPendingExits(nowNanos);
     dispatcher.poison.checkPendingMarks(nowNanos);
+    dispatcher.largeBatches.removeExpired(nowNanos);
     dispatcher.scheduleDispatch();
     clusterArrivals.update(nowNanos, plans.clusterDemand.getRecordCount());
     if (arrivals.update(nowNanos, cluster.getQueuedRecordCount())) {
@@ -384,6 +385,11 @@ public final class Router implements JobRunner {
         fleet.admitWorker(executor, clock.getMonotonicNanos());
       }
       assignExecutors();
+    }
+
+    @Override
+    public void onCallFailed() {
+      remoteLaunchers.forEach(RemoteLauncher::reportFailedCall);
     }
 
     @Override

@@ -31,7 +31,7 @@ final class FakeCluster implements RouterEnvironment {
   BiConsumer<Integer, InputChunk> inputListener;
   int peerWorkerCount;
 
-  private static final byte[] CHUNK = new byte[RouterFixture.MAX_BATCH_BYTES];
+  byte[] chunkBytes = new byte[RouterFixture.MAX_BATCH_BYTES];
 
   static final int NODE_COUNT = 8;
   static final TablePlan PLAN =
@@ -142,11 +142,11 @@ final class FakeCluster implements RouterEnvironment {
     }
     CompletableFuture<ByteBuffer> read = new CompletableFuture<>();
     if (remoteChunkIds.contains(chunkId)) {
-      time.schedule(25 * Nanos.MILLISECOND, () -> read.complete(ByteBuffer.wrap(CHUNK)));
+      time.schedule(25 * Nanos.MILLISECOND, () -> read.complete(ByteBuffer.wrap(chunkBytes)));
     } else if (readCount++ % 2 == 0) {
-      read.complete(ByteBuffer.wrap(CHUNK));
+      read.complete(ByteBuffer.wrap(chunkBytes));
     } else {
-      time.schedule(100_000, () -> read.complete(ByteBuffer.wrap(CHUNK)));
+      time.schedule(100_000, () -> read.complete(ByteBuffer.wrap(chunkBytes)));
     }
     return read;
   }

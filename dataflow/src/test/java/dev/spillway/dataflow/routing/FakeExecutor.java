@@ -114,9 +114,14 @@ final class FakeExecutor implements Connection {
   public void send(ByteBuffer... parts) {
     ByteBuffer message = MessageParts.concatenate(parts);
     fixture.largestMessageBytes = Math.max(fixture.largestMessageBytes, message.remaining());
+    fixture.sentBytes += message.remaining();
     RouterMessage decoded = RouterMessage.decode(message);
     isRetired |= decoded instanceof RouterMessage.Retire;
-    fixture.time.schedule(fixture.getOneWayNanos(role), () -> receiveMessage(decoded));
+    fixture.time.schedule(getOneWayNanos(), () -> receiveMessage(decoded));
+  }
+
+  private long getOneWayNanos() {
+    return fixture.getOneWayNanos(role) + (launcher == null ? 0 : launcher.extraRoundTripNanos / 2);
   }
 
   private void receiveMessage(RouterMessage message) {
@@ -135,7 +140,7 @@ final class FakeExecutor implements Connection {
     if (isAlive) {
       isAlive = false;
       fixture.exitCodesByWorkerId.putIfAbsent(workerId, ExitCodes.KILLED);
-      fixture.time.schedule(fixture.getOneWayNanos(role), router::onClose);
+      fixture.time.schedule(getOneWayNanos(), router::onClose);
       fixture.removeExecutor(this);
     }
   }
@@ -219,6 +224,9 @@ final class FakeExecutor implements Connection {
       }
       partial.writeVarInt((int) offset).writeVarInt(range.recordCount());
       partial.writeBoolean(range.poisonReasons() != null);
+    }
+    if (fixture.doCallsThrow) {
+      reply(new WorkerMessage.CallFailed(task.taskId()));
     }
     long paddingBytes = recordCount * fixture.partialBytesPerRecord;
     if (paddingBytes > task.maxPartialBytes()) {
@@ -362,7 +370,7 @@ final class FakeExecutor implements Connection {
 
   private void reply(WorkerMessage message) {
     ByteBuffer bytes = MessageParts.concatenate(message.encode());
-    fixture.time.schedule(fixture.getOneWayNanos(role), () -> router.onMessage(bytes));
+    fixture.time.schedule(getOneWayNanos(), () -> router.onMessage(bytes));
   }
 
   /** Carries the lease's messages to the router under test, or to one that never answers. */

@@ -21,6 +21,10 @@ final class FakeLauncher implements WorkerLauncher {
   long extraDelayMillis;
   boolean lacksMirror;
   boolean lacksJar;
+
+  /** It may only rise, so that messages stay in order. */
+  long extraRoundTripNanos;
+
   CpuSet cpus = CpuSet.UNKNOWN;
   String zone = "";
   StartTimeouts startTimeouts = StartTimeouts.DEFAULT;

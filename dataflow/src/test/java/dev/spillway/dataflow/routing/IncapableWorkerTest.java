@@ -5,12 +5,15 @@ import static dev.spillway.dataflow.routing.RouterFixture.NORMAL_RATE;
 import static dev.spillway.dataflow.routing.RouterFixture.PEAK_RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.spillway.dataflow.runtime.Nanos;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Workers that answer, but whose host lacks a joined table or a jar. All times are virtual. */
+/**
+ * Workers that answer, but whose host lacks a table, a jar or a fast link. All times are virtual.
+ */
 class IncapableWorkerTest {
   private final RouterFixture fixture = new RouterFixture(CONFIG, 1);
 
@@ -51,6 +54,25 @@ class IncapableWorkerTest {
     assertThat(fixture.getWorstDelayMillis()).isLessThan(200);
     fixture.runLoad(NORMAL_RATE, 10_000);
     assertThat(fixture.getWorkers()).isEmpty();
+    fixture.assertExactCoverage();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 250, 600})
+  void anotherHostReplacesOneWithASlowLink(int roundTripMillis) {
+    FakeLauncher distantHost = new FakeLauncher(fixture);
+    distantHost.id = 1;
+    fixture.router.addLauncher(distantHost);
+    fixture.enterBurst();
+    assertThat(distantHost.getWorkerCount()).isGreaterThan(3);
+
+    distantHost.extraRoundTripNanos = roundTripMillis * Nanos.MILLISECOND;
+    fixture.runLoad(PEAK_RATE, 15_000);
+    fixture.delaysMillis.clear();
+    fixture.runLoad(PEAK_RATE, 10_000);
+
+    assertThat(distantHost.getWorkerCount()).isZero();
+    assertThat(fixture.getWorstDelayMillis()).isLessThan(100);
     fixture.assertExactCoverage();
   }
 

@@ -69,6 +69,7 @@ final class RouterFixture implements ResidentControl {
   double fixedPeerRate;
 
   boolean canAcceptPartials = true;
+  boolean doCallsThrow;
   boolean isWarmUpFatal;
   boolean isUdfWarmUpFatal;
   boolean areResidentsExemptFromFaults;
@@ -99,6 +100,7 @@ final class RouterFixture implements ResidentControl {
   long firstRecordNanos;
 
   int largestMessageBytes;
+  long sentBytes;
   int peakInboxSize;
   int loadedPlanCount;
   long residentCpuNanos;
@@ -231,6 +233,15 @@ final class RouterFixture implements ResidentControl {
   void submitJob(int... recordCounts) {
     Job job = openJob(time.getWallMillis());
     job.addChunk(createChunk(recordCounts));
+    job.close();
+  }
+
+  /** Adds a closed job with one batch of {@code batchBytes}. */
+  void submitBatch(int recordCount, int batchBytes) {
+    var batch = new InputBatch(0, batchBytes, 0, nextOffset, recordCount);
+    nextOffset += recordCount;
+    Job job = openJob(time.getWallMillis());
+    job.addChunk(InputChunk.create(nextOffset, time.getWallMillis(), List.of(batch)));
     job.close();
   }
 

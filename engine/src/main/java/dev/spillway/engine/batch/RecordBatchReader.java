@@ -99,6 +99,18 @@ public final class RecordBatchReader {
     return nullKeyCount;
   }
 
+  /**
+   * Returns the arena index after the record at {@code start}, in the latest batch that was read.
+   */
+  int findRecordEnd(int start) {
+    if (hasLines) {
+      return Math.min(
+          arena.getSize(), LineEnds.findFirst(arena.getArray(), start, arena.getSize()) + 1);
+    }
+    position = start;
+    return readLength(arena.getArray(), arena.getSize(), 0, 0) + position;
+  }
+
   private static void checkHeader(ByteBuffer batch) {
     if (batch.limit() < BatchFormat.HEADER_BYTES
         || batch.get(BatchFormat.MAGIC) != BatchFormat.MAGIC_VALUE

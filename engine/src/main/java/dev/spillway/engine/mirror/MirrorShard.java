@@ -103,13 +103,16 @@ public final class MirrorShard {
     return verifyEntry(entry);
   }
 
-  /** Returns the hash of the key of an occupied {@code slot}, and verifies the key by its tag. */
-  long computeKeyHash(int slot) {
-    int entry = getLatestEntry(slot);
-    int length = getKeyLength(entry);
-    byte[] key = new byte[length + Long.BYTES];
-    buffer.get(entry + ENTRY_HEADER_BYTES, key, 0, length);
-    long hash = computeHash(key, ByteArena.createSlice(0, length));
+  /**
+   * Returns the hash of the key of a verified {@code entry}, and verifies the key by the tag of its
+   * {@code slot}.
+   *
+   * @param scratch is overwritten
+   */
+  long computeKeyHash(int slot, int entry, ByteArena scratch) {
+    scratch.setSize(0);
+    long key = copyBytes(entry + ENTRY_HEADER_BYTES, getKeyLength(entry), scratch);
+    long hash = computeHash(scratch.getArray(), key);
     if (getTag(hash) != CheckedWords.getValue(buffer, slot) >> 32) {
       throw new DamagedMirrorException("key", entry);
     }
@@ -175,7 +178,7 @@ public final class MirrorShard {
           return slot;
         }
         // Tells another key with this tag from a damaged one.
-        var _ = computeKeyHash(slot);
+        var _ = computeKeyHash(slot, (int) value, new ByteArena(0));
       }
     }
   }
@@ -212,18 +215,22 @@ public final class MirrorShard {
     if (length == DELETED) {
       return -1;
     }
-    int rowStart = entry + ENTRY_HEADER_BYTES + ByteArena.getLength(key);
+    long row = copyBytes(entry + ENTRY_HEADER_BYTES + ByteArena.getLength(key), length, output);
+    if (computeRowChecksum(output.getArray(), row) != buffer.getInt(entry + ROW_CHECKSUM_OFFSET)) {
+      throw new DamagedMirrorException("row", entry);
+    }
+    return row;
+  }
+
+  /** Appends {@code length} bytes from {@code start} to {@code output}, and returns their slice. */
+  private long copyBytes(int start, int length, ByteArena output) {
     byte[] target = output.reserve(length);
     int offset = output.getSize();
     for (int index = 0; index < length; index += Long.BYTES) {
-      Bytes.setWord(target, offset + index, buffer.getLong(rowStart + index));
-    }
-    long row = ByteArena.createSlice(offset, length);
-    if (computeRowChecksum(target, row) != buffer.getInt(entry + ROW_CHECKSUM_OFFSET)) {
-      throw new DamagedMirrorException("row", entry);
+      Bytes.setWord(target, offset + index, buffer.getLong(start + index));
     }
     output.setSize(offset + length);
-    return row;
+    return ByteArena.createSlice(offset, length);
   }
 
   int getPrevious(int entry) {

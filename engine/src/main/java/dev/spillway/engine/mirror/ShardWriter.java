@@ -132,19 +132,20 @@ final class ShardWriter {
     entryEnd = shard.getEntryStart();
     keyCount = 0;
     maxRowBytes = 0;
+    ByteArena scratch = new ByteArena(0);
     for (int slot = MirrorShard.HEADER_BYTES; slot < old.getEntryStart(); slot += Long.BYTES) {
-      copyKey(old, slot);
+      copyKey(old, slot, scratch);
     }
     retireShard(old);
     publishShard();
   }
 
-  private void copyKey(MirrorShard old, int oldSlot) {
+  private void copyKey(MirrorShard old, int oldSlot, ByteArena scratch) {
     int entry = findNeededEntry(old, old.getLatestEntry(oldSlot));
     if (entry == NONE) {
       return;
     }
-    long hash = old.computeKeyHash(oldSlot);
+    long hash = old.computeKeyHash(oldSlot, entry, scratch);
     int slot = shard.getFirstSlot(hash);
     while (CheckedWords.getValue(shard.buffer, slot) != NONE) {
       slot = shard.getNextSlot(slot);

@@ -60,6 +60,41 @@ class RecordBatchTest {
     assertThat(DecompressedSize.readFormatBound(bomb)).isBetween(20L << 20, 64L << 20);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
+  void copiesARangeIntoABatchOfItsOwn(String codec) {
+    ByteBuffer batch = encodeBatch(codec, 500);
+    IndexedBatch indexed = IndexedBatch.tryCreate(batch, 500, 1 << 20).orElseThrow();
+
+    for (int firstRecord = 0; firstRecord < 500; firstRecord += 50) {
+      reader.read(indexed.copyRange(firstRecord, 50), 50, 0, 50);
+      for (int index = 0; index < 50; index++) {
+        long value = reader.getValue(index);
+        assertThat(value == RecordBatchReader.NULL_VALUE ? null : arena.getString(value))
+            .isEqualTo(getExpectedValue(firstRecord + index));
+      }
+    }
+    assertThat(IndexedBatch.tryCreate(batch, 499, 1 << 20)).isEmpty();
+    assertThat(IndexedBatch.tryCreate(batch, 500, 10_000)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\n\nbb\r\nc", "a\n\nbb\r\nc\n", "\n\n\n\n\n"})
+  void copiesEachRangeOfLines(String text) {
+    ByteBuffer batch = BatchFuzzTarget.createBatch(BatchFormat.LINES_FLAG, text.getBytes(UTF_8));
+    IndexedBatch indexed = IndexedBatch.tryCreate(batch, 5, 1 << 20).orElseThrow();
+    String[] lines = text.split("[\r\n]", -1);
+
+    for (int first = 0; first < 5; first++) {
+      for (int count = 1; first + count <= 5; count++) {
+        reader.read(indexed.copyRange(first, count), count, 0, count);
+        for (int index = 0; index < count; index++) {
+          assertThat(arena.getString(reader.getValue(index))).isEqualTo(lines[first + index]);
+        }
+      }
+    }
+  }
+
   @Test
   void readsRawSnappyFromAReadOnlyBuffer() throws IOException {
     byte[] payload = Snappy.compress(getPayload(encodeBatch("none", 9)));

@@ -27,7 +27,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
   public static final String CONFIGURED_JARS_PROPERTY = "spillway.udf-hashes";
 
   private final JarDownloader downloader;
-  private final BooleanSupplier isInputReal;
+  private final BooleanSupplier failureFilter;
   private final List<String> configuredHashes;
   private final @Nullable SharedProcess sharedProcess;
   private @Nullable ClassLoader sharedSystemLoader;
@@ -40,15 +40,16 @@ public final class ExecutorUdfLoader implements UdfLoader {
   /**
    * Creates a loader that has loaded nothing.
    *
-   * @param isInputReal failures count only while it holds, since warm-up input is synthetic
+   * @param failureFilter is called for each exception of a function, and returns false to ignore
+   *     it, as for synthetic input
    * @param sharedProcess null if no other executor runs in this process
    */
   public ExecutorUdfLoader(
       JarDownloader downloader,
-      BooleanSupplier isInputReal,
+      BooleanSupplier failureFilter,
       @Nullable SharedProcess sharedProcess) {
     this.sharedProcess = sharedProcess;
-    this.isInputReal = isInputReal;
+    this.failureFilter = failureFilter;
     this.downloader = downloader;
     String hashes = System.getProperty(CONFIGURED_JARS_PROPERTY, "");
     configuredHashes = hashes.isEmpty() ? List.of() : List.of(hashes.split(",", -1));
@@ -124,7 +125,7 @@ public final class ExecutorUdfLoader implements UdfLoader {
     if (processError.isPresent()) {
       throw processError.get();
     }
-    if (!isInputReal.getAsBoolean()) {
+    if (!failureFilter.getAsBoolean()) {
       return;
     }
     if (sharedProcess != null) {

@@ -147,6 +147,7 @@ final class NodeLink {
       case LauncherRequest.Kill(long workerId) -> workers.kill(workerId, node);
       case LauncherRequest.OwnedWorkers(List<Long> workerIds) ->
           workers.recordOwnedWorkers(node, Set.copyOf(workerIds));
+      case LauncherRequest.CallFailed _ -> command.getSharing().recordFailedCall();
       case LauncherRequest.Heartbeat _ -> {}
     }
   }

@@ -3,11 +3,11 @@ package dev.spillway.worker.process;
 import dev.spillway.engine.plan.TablePlan;
 import dev.spillway.engine.plan.ViewDefinition;
 import dev.spillway.worker.protocol.RouterMessage;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -24,10 +24,13 @@ public final class ProcessSharing {
   /** A larger heap has no compressed pointers, without which the AOT cache is invalid. */
   private static final long MAX_SHARED_HEAP_BYTES = 30L << 30;
 
-  /** Each failed call replaces a shared worker, so this many within the interval end sharing. */
+  /**
+   * Each failed call replaces a shared worker, so this many within the interval suspend sharing.
+   */
   private static final int MAX_FAILED_CALL_COUNT = 3;
 
-  private static final long FAILED_CALL_INTERVAL_SECONDS = 10;
+  private static final Duration FAILED_CALL_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SUSPENSION = Duration.ofMinutes(10);
 
   private final Deque<Long> failedCallNanos = new ArrayDeque<>();
   private final long initialHeapBytes;
@@ -36,6 +39,7 @@ public final class ProcessSharing {
   private List<RouterMessage> warmUpMessages = List.of();
   private int version;
   private boolean isDisabled;
+  private long suspensionEndNanos = System.nanoTime();
 
   private record UdfJars(int tableId, List<String> hashes) {}
 
@@ -66,7 +70,7 @@ public final class ProcessSharing {
 
   /** The UDFs of two tables, or two versions of a jar, never share a heap. */
   public synchronized int getMaxWorkerCount() {
-    return isDisabled || udfJars.size() > 1
+    return isDisabled || isSuspended() || udfJars.size() > 1
         ? 1
         : (int) Math.clamp(MAX_SHARED_HEAP_BYTES / workerHeapBytes, 1, Integer.MAX_VALUE);
   }
@@ -79,17 +83,24 @@ public final class ProcessSharing {
     }
   }
 
-  /** Notes that a UDF of {@code failedVersion} has thrown in a shared process. */
-  synchronized void recordFailedCall(int failedVersion, long nowNanos) {
-    failedCallNanos.removeIf(
-        nanos -> nowNanos - nanos > TimeUnit.SECONDS.toNanos(FAILED_CALL_INTERVAL_SECONDS));
+  /** Notes that a UDF has thrown on any executor. In a shared process, that ends a worker. */
+  public synchronized void recordFailedCall() {
+    long nowNanos = System.nanoTime();
+    failedCallNanos.removeIf(nanos -> nowNanos - nanos > FAILED_CALL_INTERVAL.toNanos());
     failedCallNanos.add(nowNanos);
     if (failedCallNanos.size() >= MAX_FAILED_CALL_COUNT) {
-      disable(
-          failedVersion,
-          "UDF calls have thrown on %d workers within %d s"
-              .formatted(failedCallNanos.size(), FAILED_CALL_INTERVAL_SECONDS));
+      if (!isSuspended()) {
+        LOG.info(
+            "Each worker gets a process of its own, because UDF calls have thrown in {} tasks within {} s",
+            failedCallNanos.size(),
+            FAILED_CALL_INTERVAL.toSeconds());
+      }
+      suspensionEndNanos = nowNanos + SUSPENSION.toNanos();
     }
+  }
+
+  private boolean isSuspended() {
+    return System.nanoTime() - suspensionEndNanos < 0;
   }
 
   /** Returns no messages until a training run has shown that the UDFs survive them. */
@@ -116,6 +127,7 @@ public final class ProcessSharing {
       warmUpMessages = List.of();
       version++;
       isDisabled = false;
+      suspensionEndNanos = System.nanoTime();
     }
     return version;
   }

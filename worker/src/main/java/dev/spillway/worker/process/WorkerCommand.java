@@ -152,7 +152,6 @@ public final class WorkerCommand {
    */
   public WorkerProcess startWorkerProcess(
       int capacity, @Nullable String cpus, Consumer<List<Long>> reportListener) throws IOException {
-    int jarVersion = sharing.getVersion();
     List<String> options = listWorkerOptions();
     if (capacity > 1) {
       options.addAll(sharing.listHeapOptions(capacity));
@@ -168,7 +167,7 @@ public final class WorkerCommand {
         new WorkerProcess(
             builder.redirectOutput(ProcessBuilder.Redirect.PIPE).start(),
             workerId -> createCredential(new WorkerIdentity(workerId, false)),
-            () -> sharing.recordFailedCall(jarVersion, System.nanoTime()));
+            sharing::recordFailedCall);
     process.start(() -> aotFile.map(AotCache::verifyFile).orElse(true), reportListener);
     if (capacity > 1) {
       process.sendWarmUp(sharing.getWarmUpMessages());

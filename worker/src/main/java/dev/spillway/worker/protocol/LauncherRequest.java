@@ -26,6 +26,7 @@ public sealed interface LauncherRequest {
       case Kill.TAG -> new Kill(reader.readLong());
       case Heartbeat.TAG -> new Heartbeat();
       case OwnedWorkers.TAG -> new OwnedWorkers(reader.readList(WireReader::readLong));
+      case CallFailed.TAG -> new CallFailed();
       default -> throw new FormatException("unknown launcher request tag " + tag);
     };
   }
@@ -90,6 +91,19 @@ public sealed interface LauncherRequest {
     @Override
     public ByteBuffer encode() {
       return encodeWorkerIds(TAG, workerIds);
+    }
+  }
+
+  /**
+   * Passes a {@link WorkerMessage.CallFailed} on, so that the launcher knows before a burst that
+   * shared workers would fail. Not sent at feature level 1.
+   */
+  record CallFailed() implements LauncherRequest {
+    private static final int TAG = 7;
+
+    @Override
+    public ByteBuffer encode() {
+      return new WireWriter().writeByte(TAG).toBuffer();
     }
   }
 

@@ -38,6 +38,7 @@ public sealed interface WorkerMessage {
       case TaskRunning.TAG -> new TaskRunning(reader.readVarLong(), reader.readBoolean());
       case LeaseChanged.TAG -> new LeaseChanged(reader.readBoolean(), reader.readVarInt());
       case TaskDeferred.TAG -> new TaskDeferred(reader.readVarLong());
+      case CallFailed.TAG -> new CallFailed(reader.readVarLong());
       default -> throw new FormatException("unknown worker message tag " + tag);
     };
   }
@@ -131,6 +132,16 @@ public sealed interface WorkerMessage {
   /** Returns a task and its credit, because the host lacks the version of a joined table. */
   record TaskDeferred(long taskId) implements WorkerMessage {
     private static final int TAG = 20;
+
+    @Override
+    public ByteBuffer[] encode() {
+      return MessageParts.of(new WireWriter().writeByte(TAG).writeVarLong(taskId));
+    }
+  }
+
+  /** Precedes the result of a task in which a UDF has thrown. Not sent at feature level 1. */
+  record CallFailed(long taskId) implements WorkerMessage {
+    private static final int TAG = 9;
 
     @Override
     public ByteBuffer[] encode() {

@@ -17,6 +17,10 @@ public final class ExecutorPool {
 
   private final List<RemoteExecutor> executors = new ArrayList<>();
   private final RoundTripEstimate workerRoundTrip = new RoundTripEstimate();
+
+  /** The shortest sum of a round trip to a worker and its age. */
+  private long minRoundTripNanos;
+
   private double recentCostNanos;
   private double recentWaitNanos;
 
@@ -95,7 +99,7 @@ public final class ExecutorPool {
         .orElse(1);
   }
 
-  /** Returns the own workers that cannot run some of the input, and are not retiring. */
+  /** Returns the own workers whose host lacks something, and that are not retiring. */
   public List<RemoteExecutor> listWorkersWithoutResources() {
     return executors.stream()
         .filter(
@@ -130,8 +134,11 @@ public final class ExecutorPool {
   public void recordAttempt(
       RemoteExecutor executor, Attempt attempt, TaskTimes times, long nowNanos) {
     if (!executor.isResident) {
-      workerRoundTrip.addSample(
-          nowNanos - attempt.sendNanos - times.queuedNanos() - times.elapsedNanos());
+      long roundTripNanos =
+          nowNanos - attempt.sendNanos - times.queuedNanos() - times.elapsedNanos();
+      minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+      executor.link.addSample(roundTripNanos, minRoundTripNanos);
+      workerRoundTrip.addSample(roundTripNanos);
     }
     recentWorkerCpuNanos += executor.role == ExecutorRole.OWNED ? (double) times.costNanos() : 0;
     recentExpectedNanos += (double) attempt.expectedNanos;
@@ -141,6 +148,7 @@ public final class ExecutorPool {
 
   /** Ages the measurements of the recent attempts. */
   public void advance(long elapsedNanos) {
+    minRoundTripNanos += elapsedNanos;
     for (RemoteExecutor executor : executors) {
       if (executor.role == ExecutorRole.OWNED
           && executor.hasLease()

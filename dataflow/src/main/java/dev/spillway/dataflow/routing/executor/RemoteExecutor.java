@@ -64,6 +64,8 @@ public final class RemoteExecutor {
 
   public long lastTaskSequence;
 
+  final SlowLinkDetector link = new SlowLinkDetector();
+
   private final Connection connection;
   private final FinishPredictor predictor;
   private final Set<RoutedPlan> sentPlans = new HashSet<>();
@@ -263,9 +265,11 @@ public final class RemoteExecutor {
         : getOverrunNanos(nowNanos) > STALL_NANOS || lacksResources();
   }
 
-  /** Returns whether it answers, but its host lacks a joined table or a UDF jar that it needs. */
+  /** Returns whether it answers, but its host lacks a joined table, a UDF jar or a fast link. */
   public boolean lacksResources() {
-    return deferrals.isPersistent() || (!isResident && hasFailedPlan() && hasFailedNeededPlan());
+    return deferrals.isPersistent()
+        || link.isSlow()
+        || (!isResident && hasFailedPlan() && hasFailedNeededPlan());
   }
 
   private boolean hasFailedPlan() {

@@ -32,6 +32,7 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
   private LauncherRequest.@Nullable Configure sentConfiguration;
   private long lastReportNanos;
   private long lastHeartbeatNanos;
+  private long lastFailedCallNanos;
   private String zone = "";
   private StartTimeouts startTimeouts = StartTimeouts.DEFAULT;
   private boolean needsOwnedWorkers;
@@ -49,6 +50,7 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
     this.endListener = endListener;
     lastReportNanos = clock.getMonotonicNanos();
     lastHeartbeatNanos = lastReportNanos;
+    lastFailedCallNanos = lastReportNanos - SECOND;
   }
 
   public boolean isClosed() {
@@ -78,6 +80,15 @@ public final class RemoteLauncher implements WorkerLauncher, ConnectionListener 
     } else if (nowNanos - lastHeartbeatNanos >= SECOND) {
       lastHeartbeatNanos = nowNanos;
       connection.send(new LauncherRequest.Heartbeat().encode());
+    }
+  }
+
+  /** Tells the launcher that a UDF has thrown, at most once per second. */
+  public void reportFailedCall() {
+    long nowNanos = clock.getMonotonicNanos();
+    if (nowNanos - lastFailedCallNanos >= SECOND) {
+      lastFailedCallNanos = nowNanos;
+      connection.send(new LauncherRequest.CallFailed().encode());
     }
   }
 

@@ -106,7 +106,8 @@ public final class WorkerFleet {
     // When many workers seem stalled at once, the cause is the node or the network, so only a few
     // are replaced.
     int stalledCount = pool.getWorkerCount() - workers.size();
-    // Those that lack a table or a jar are all replaced if other workers have it. They may be
+    // Those that lack a table, a jar or a fast link are all replaced if other workers have it. They
+    // may be
     // loading it, as their replacements would, so the fleet at most doubles.
     List<RemoteExecutor> incapableWorkers = pool.listWorkersWithoutResources();
     long provenCount = workers.stream().filter(RemoteExecutor::hasRunTask).count();

@@ -11,6 +11,7 @@ import dev.spillway.dataflow.routing.isolation.PoisonIsolator;
 import dev.spillway.dataflow.routing.isolation.PoolAssignments;
 import dev.spillway.dataflow.routing.isolation.ResidentReservations;
 import dev.spillway.dataflow.routing.task.JobQueue;
+import dev.spillway.dataflow.routing.task.LargeBatches;
 import dev.spillway.dataflow.routing.task.PlanStall;
 import dev.spillway.dataflow.routing.task.RecordRange;
 import dev.spillway.dataflow.routing.task.RoutedPlan;
@@ -49,6 +50,7 @@ public final class Dispatcher {
   public final PoolAssignments assignments;
   public final StragglerMonitor stragglers;
   public final PoisonIsolator poison;
+  public final LargeBatches largeBatches = new LargeBatches();
 
   private final RouterEnvironment cluster;
   private final Clock clock;
@@ -448,7 +450,10 @@ public final class Dispatcher {
     RoutedPlan plan = task.tracker.plan;
     List<BatchRange> ranges = new ArrayList<>(task.ranges.size());
     for (RecordRange range : task.ranges) {
-      range.resolve(cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()), ranges);
+      range.resolve(
+          largeBatches.findExcerpt(range, plan, nowNanos),
+          cluster.getPoisonReasons(plan.getTableId(), range.batch().partition()),
+          ranges);
     }
     ranges = cluster.markPublishedRecords(plan.getTableId(), ranges);
     Attempt attempt = new Attempt(task, task.isHedge, pool.getExecutors().size());

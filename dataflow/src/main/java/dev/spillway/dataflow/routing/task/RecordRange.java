@@ -31,11 +31,35 @@ public record RecordRange(ChunkContent chunk, InputBatch batch, int firstRecord,
     return new RecordRange(chunk, batch, firstRecord + count, recordCount - count);
   }
 
-  /** Appends this range to {@code output}, with each poison record as a range of its own. */
+  /** Requires that its chunk is loaded. */
+  ByteBuffer getBatchBytes() {
+    return chunk.slice(batch.byteOffset(), batch.length());
+  }
+
+  /**
+   * Appends this range to {@code output}, with each poison record as a range of its own.
+   *
+   * @param excerpt a batch with exactly this range's records, or null to use the committed one
+   */
   public void resolve(
-      NavigableMap<Long, Map<Integer, String>> poisonReasons, List<BatchRange> output) {
-    // The ranges share one buffer, so that the batch is sent and decompressed once.
-    ByteBuffer bytes = chunk.slice(batch.byteOffset(), batch.length());
+      @Nullable ByteBuffer excerpt,
+      NavigableMap<Long, Map<Integer, String>> poisonReasons,
+      List<BatchRange> output) {
+    if (excerpt == null) {
+      appendRanges(getBatchBytes(), poisonReasons, output);
+      return;
+    }
+    InputBatch excerptBatch =
+        new InputBatch(0, excerpt.remaining(), batch.partition(), getFirstOffset(), recordCount);
+    new RecordRange(chunk, excerptBatch, 0, recordCount)
+        .appendRanges(excerpt, poisonReasons, output);
+  }
+
+  /** The ranges share {@code bytes}, so that the batch is sent and decompressed once. */
+  private void appendRanges(
+      ByteBuffer bytes,
+      NavigableMap<Long, Map<Integer, String>> poisonReasons,
+      List<BatchRange> output) {
     int startRecord = firstRecord;
     if (!poisonReasons.isEmpty()) {
       for (Map.Entry<Long, Map<Integer, String>> mark :

@@ -16,6 +16,7 @@ public final class WorkerHosts {
   private final List<Host> sharedHosts;
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private final List<NodeProcess> nodes = new ArrayList<>();
+  private final List<Host> blockedHosts = new ArrayList<>();
   private int startedCount;
 
   WorkerHosts(World world) {
@@ -32,6 +33,15 @@ public final class WorkerHosts {
   /** Returns the workers on {@code host}, starting ones included. */
   public List<SimulatedProcess> listProcesses(Host host) {
     return processes.stream().filter(process -> process.getHost().equals(host)).toList();
+  }
+
+  /** Keeps all later workers from connecting to the nodes on {@code host}. */
+  public void blockHost(Host host) {
+    blockedHosts.add(host);
+  }
+
+  private boolean isUnreachable(NodeProcess node) {
+    return blockedHosts.contains(node.getProcess().getHost());
   }
 
   /** Returns a view of the running nodes. */
@@ -58,6 +68,10 @@ public final class WorkerHosts {
         new SimulatedWorker(world, process, workerId, mirrors, defect, sharedHosts.contains(host));
     Runnable dial =
         () -> {
+          if (!isResident && isUnreachable(node)) {
+            process.kill();
+            return;
+          }
           worker.dial(node, isResident ? ExecutorRole.RESIDENT : ExecutorRole.OWNED);
           if (!isResident) {
             world.runAfter(50, 100, () -> dialBorrowers(worker, process, node));
@@ -88,6 +102,7 @@ public final class WorkerHosts {
   private void dialBorrowers(SimulatedWorker worker, SimulatedProcess process, NodeProcess owner) {
     List<NodeProcess> borrowers = new ArrayList<>(nodes);
     borrowers.remove(owner);
+    borrowers.removeIf(this::isUnreachable);
     Collections.rotate(borrowers, world.random().nextInt(borrowers.size() + 1));
     if (process.isAlive()) {
       borrowers.stream()

@@ -20,8 +20,8 @@ class ReleasedFormatsTest {
     "log.consensus.message.ConsensusMessage, 9",
     "transport.PeerChannel, 11",
     "worker.protocol.RouterMessage, 6",
-    "worker.protocol.WorkerMessage, 9",
-    "worker.protocol.LauncherRequest, 5"
+    "worker.protocol.WorkerMessage, 10",
+    "worker.protocol.LauncherRequest, 6"
   })
   void encodedTypeHasNoNewVariant(String className, int expectedCount)
       throws ClassNotFoundException {
