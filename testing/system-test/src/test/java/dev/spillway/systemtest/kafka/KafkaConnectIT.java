@@ -208,27 +208,52 @@ class KafkaConnectIT {
   }
 
   @Test
+  void copiedTombstoneDeletesItsRow() throws Exception {
+    assertCopiedDeletions(
+        "",
+        List.of(
+            createKeyedRecord(1, "{\"id\":1}"),
+            createKeyedRecord(1, null),
+            createKeyedRecord(2, "{\"id\":2}")),
+        List.of(1));
+  }
+
+  @Test
   void copiedTombstoneOrDebeziumDeletionDeletesItsRow() throws Exception {
     String insertion = "{\"op\":\"c\",\"after\":{\"id\":%s}}";
+    assertCopiedDeletions(
+        " WITH ('format' = 'debezium-json')",
+        List.of(
+            createKeyedRecord(1, insertion.formatted(1)),
+            createKeyedRecord(3, insertion.formatted(3)),
+            createKeyedRecord(1, null),
+            createKeyedRecord(3, "{\"op\":\"d\",\"before\":null}"),
+            createKeyedRecord(2, insertion.formatted(2))),
+        List.of(1, 3));
+  }
+
+  private static ProducerRecord<String, String> createKeyedRecord(int id, String value) {
+    return new ProducerRecord<>(TABLE, 0, Integer.toString(id), value);
+  }
+
+  /** The last of {@code records} must insert the row with the id 2. */
+  private void assertCopiedDeletions(
+      String tableOptions, List<ProducerRecord<String, String>> records, List<Integer> deletedIds)
+      throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         ClientProcess _ = startBroker(directory, ports.getPort(0), ports.getPort(1));
         LocalCluster cluster =
             LocalCluster.builder(directory)
                 .withNodes(1)
                 .withSql(
-                    "CREATE TABLE "
-                        + TABLE
-                        + " (id INT PRIMARY KEY NOT ENFORCED) WITH ('format' = 'debezium-json')")
+                    "CREATE TABLE " + TABLE + " (id INT PRIMARY KEY NOT ENFORCED)" + tableOptions)
                 .withOptions("--max-workers", "0")
                 .start()) {
       String broker = "127.0.0.1:" + ports.getPort(0);
       try (var producer = EventTable.createProducer(broker, Map.of())) {
-        for (String id : List.of("1", "3")) {
-          producer.send(new ProducerRecord<>(TABLE, 0, id, insertion.formatted(id))).get();
+        for (ProducerRecord<String, String> record : records) {
+          producer.send(record).get();
         }
-        producer.send(new ProducerRecord<>(TABLE, 0, "1", null)).get();
-        producer.send(new ProducerRecord<>(TABLE, 0, "3", "{\"op\":\"d\",\"before\":null}")).get();
-        producer.send(new ProducerRecord<>(TABLE, 0, "2", insertion.formatted(2))).get();
       }
       String path = "/v1/tables/" + TABLE + "/rows?key.id=";
 
@@ -239,7 +264,7 @@ class KafkaConnectIT {
             .atMost(LocalCluster.TIMEOUT)
             .until(() -> cluster.send(cluster.createRequest(0, path + 2)).statusCode() == 200);
       }
-      for (int id : List.of(1, 3)) {
+      for (int id : deletedIds) {
         assertThat(cluster.sendWithRetries(cluster.createRequest(0, path + id)).body())
             .contains("unknown_row");
       }
