@@ -9,7 +9,9 @@ import dev.spillway.engine.plan.Catalog;
 import dev.spillway.engine.spill.BlockStore;
 import dev.spillway.sql.diagnostic.SqlException;
 import java.nio.ByteBuffer;
+import java.util.Collections;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyedTableTest {
+  private static final String SPARSE_ELEMENT = "{'optional_attribute_0':'red'}";
   private static final String PRODUCTS = "(id BIGINT PRIMARY KEY NOT ENFORCED, title STRING)";
   private static final String DEBEZIUM = " WITH ('format' = 'debezium-json')";
 
@@ -308,6 +311,59 @@ class KeyedTableTest {
     assertThat(table.findRow("{'id':1}"))
         .isEqualTo(
             "{'id':1,'days':['2024-10-05',null],'offers':{'a':{'sku':'7','due':'1969-12-31'}}}");
+  }
+
+  @Test
+  void nullMembersOfElementsDoNotCountTowardsTheRowLimit() {
+    LocalTable table = writeSparseRow(5_000);
+
+    String expectedElement =
+        IntStream.range(1, 30)
+            .mapToObj(index -> ",'optional_attribute_" + index + "':null")
+            .collect(Collectors.joining("", "{'optional_attribute_0':'red'", "}"));
+    assertThat(table.getDeadLetters()).isEmpty();
+    assertThat(table.findRow("{'id':1}")).isEqualTo(formatArrayRow(expectedElement, 5_000));
+  }
+
+  @Test
+  void readOmitsNullMembersThatWouldExceed16Mebibytes() {
+    LocalTable table = writeSparseRow(25_000);
+
+    assertThat(table.getDeadLetters()).isEmpty();
+    assertThat(table.findRow("{'id':1}")).isEqualTo(formatArrayRow(SPARSE_ELEMENT, 25_000));
+  }
+
+  private static LocalTable writeSparseRow(int elementCount) {
+    String members =
+        IntStream.range(0, 30)
+            .mapToObj(index -> "optional_attribute_" + index + " STRING")
+            .collect(Collectors.joining(", "));
+    return new LocalTable("(id INT PRIMARY KEY NOT ENFORCED, v ARRAY<ROW<" + members + ">>)")
+        .write(formatArrayRow(SPARSE_ELEMENT, elementCount));
+  }
+
+  private static String formatArrayRow(String element, int elementCount) {
+    return "{'id':1,'v':[" + String.join(",", Collections.nCopies(elementCount, element)) + "]}";
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      2 | {'a':{},'b':null} | {'a':{'n':null,'t':null},'b':null}
+      2 | {'a':{'n': null,'t':[null,{'y':1},{}]}} | {'a':{'n':null,'t':[null,{'x':null,'y':1},{'x':null,'y':null}]}}
+      1 | {'a':{'N':'7'},'b':{'n':1,'z':2},'c':3,'d':{'n':[],'t':{}}} | {'a':{'N':'7'},'b':{'n':1,'z':2},'c':3,'d':{'n':[],'t':{}}}
+      """)
+  void readAddsNullMembersAndKeepsUncheckedText(int level, String value, String expectedValue) {
+    LocalTable table =
+        new LocalTable(
+                "(id INT PRIMARY KEY NOT ENFORCED, v MAP<STRING, ROW<n INT, t ARRAY<ROW<x INT, y INT>>>>)",
+                level)
+            .write("{'id':1,'v':" + value + "}");
+
+    assertThat(table.findRow("{'id':1}")).isEqualTo("{'id':1,'v':" + expectedValue + "}");
   }
 
   @Test

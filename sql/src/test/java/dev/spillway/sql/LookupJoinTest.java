@@ -122,6 +122,23 @@ class LookupJoinTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "VIEW v AS SELECT offers, offers[1] AS offer FROM (SELECT window_time, k FROM $windows $group, window_time, k) r JOIN t FOR SYSTEM_TIME AS OF r.window_time USING (k)",
+        "MATERIALIZED VIEW v AS SELECT offers, offers[1] AS offer FROM events JOIN t FOR SYSTEM_TIME AS OF arrival USING (k)"
+      })
+  void joinPublishesTheNullMembersThatAreNotStored(String view) {
+    String declaration = "(k INT PRIMARY KEY NOT ENFORCED, offers ARRAY<ROW<sku STRING, n INT>>)";
+    Catalog catalog =
+        Fixtures.applyScript(
+            Fixtures.CATALOG, "CREATE TABLE t " + declaration + "; CREATE " + view);
+    LocalTable table = new LocalTable(declaration).write("{'k':1,'offers':[{'n':3}]}");
+
+    assertThat(runView(catalog, Map.of("t", table), "{'k':1}"))
+        .containsExactly("{'offers':[{'sku':null,'n':3}],'offer':{'sku':null,'n':3}}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "SELECT title, COUNT(*) FROM %s $group, title",
         "SELECT DISTINCT window_end, title FROM %s",
         "SELECT title FROM %s QUALIFY ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY arrival) = 1"

@@ -84,6 +84,7 @@ public final class ChangeDecoder {
       return null;
     }
     NestedValueWriter writer = new NestedValueWriter(column.type, arena, column.epochUnit);
+    writer.omitNullMembers();
     if (isDebezium) {
       writer.enableEpochDays();
     }

@@ -7,6 +7,7 @@ import dev.spillway.engine.vector.ByteArena;
 import dev.spillway.engine.vector.DataException;
 import dev.spillway.engine.vector.ValueVector;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a nested value for a result or a keyed table. Its input text cannot be copied, because
@@ -14,7 +15,7 @@ import java.util.List;
  * type's.
  */
 public final class NestedValueWriter {
-  private static final int MAX_TEXT_BYTES = 16 << 20;
+  static final int MAX_TEXT_BYTES = 16 << 20;
 
   /** Holds each value of this level in turn. */
   private final ValueVector value;
@@ -25,6 +26,8 @@ public final class NestedValueWriter {
   private final List<NestedValueWriter> fieldWriters;
 
   private final List<Boolean> ignoresCaseByField;
+
+  private boolean omitsNullMembers;
 
   public NestedValueWriter(DataType type, ByteArena arena, EpochUnit epochUnit) {
     value = new ValueVector(type, arena, 1, epochUnit);
@@ -41,6 +44,12 @@ public final class NestedValueWriter {
   void enableEpochDays() {
     value.enableEpochDays();
     fieldWriters.forEach(NestedValueWriter::enableEpochDays);
+  }
+
+  /** Selects the stored form of a keyed row, in which a ROW has no members that are NULL. */
+  void omitNullMembers() {
+    omitsNullMembers = true;
+    fieldWriters.forEach(NestedValueWriter::omitNullMembers);
   }
 
   /**
@@ -68,13 +77,17 @@ public final class NestedValueWriter {
 
   private void appendFields(ByteArena text, long object) {
     text.appendByte('{');
+    int memberCount = 0;
     for (int index = 0; index < fieldWriters.size(); index++) {
       String name = value.type.fields().get(index).name();
       long member = cursor.findMember(object, name);
       if (member < 0 && ignoresCaseByField.get(index)) {
         member = cursor.findMemberIgnoringCase(object, name);
       }
-      appendName(text, index, name);
+      if (omitsNullMembers && (member < 0 || cursor.getFirstByte(member) == 'n')) {
+        continue;
+      }
+      appendName(text, memberCount++, name);
       try {
         fieldWriters.get(index).appendValue(text, member);
       } catch (DataException e) {
@@ -89,11 +102,7 @@ public final class NestedValueWriter {
     text.appendByte(isMap ? '{' : '[');
     cursor.open(collection);
     for (int index = 0; cursor.advance(); index++) {
-      if (isMap) {
-        appendName(text, index, value.arena.getString(cursor.getName()));
-      } else if (index > 0) {
-        text.appendByte(',');
-      }
+      startElement(text, index, isMap ? value.arena.getString(cursor.getName()) : null);
       try {
         fieldWriters.getFirst().appendValue(text, cursor.getValue());
       } catch (DataException e) {
@@ -101,6 +110,15 @@ public final class NestedValueWriter {
       }
     }
     text.appendByte(isMap ? '}' : ']');
+  }
+
+  /** Appends the text before an element. {@code key} is null in an ARRAY. */
+  static void startElement(ByteArena text, int index, @Nullable String key) {
+    if (key != null) {
+      appendName(text, index, key);
+    } else if (index > 0) {
+      text.appendByte(',');
+    }
   }
 
   public static void appendName(ByteArena text, int memberIndex, String name) {

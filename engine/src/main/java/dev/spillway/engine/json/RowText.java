@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The stored form of the rows and keys of a keyed table.
  *
  * <p>A row is a JSON object of its columns that are not NULL, so it stays valid when columns are
- * added or reordered. A key is its JSON values with commas between them, such as {@code 7,"eu"}.
- * Equal keys have equal texts. Both have only values of the declared types, apart from the elements
- * of a row that feature level 1 has stored.
+ * added or reordered. A ROW in an ARRAY or a MAP omits its NULL members too. A key is its JSON
+ * values with commas between them, such as {@code 7,"eu"}. Equal keys have equal texts. Both have
+ * only values of the declared types, apart from the elements of a row that feature level 1 has
+ * stored.
  */
 public final class RowText {
   private RowText() {}
@@ -114,6 +115,8 @@ public final class RowText {
         objectByPath.put(column.path(), value);
         output.appendByte('{');
         depth++;
+      } else if (column.type().kind().isJsonText()) {
+        new StoredValueFormatter(column.type(), input).appendColumn(output, value);
       } else {
         output.append(input, value);
       }
