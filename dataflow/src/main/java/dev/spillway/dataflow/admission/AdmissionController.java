@@ -11,6 +11,7 @@ import dev.spillway.log.ProducerBatch;
 import dev.spillway.log.ReplicatedLog;
 import dev.spillway.log.ResultSpace;
 import dev.spillway.log.state.LostInput;
+import dev.spillway.log.state.ReaderBackpressure;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.WaitingInput;
 import dev.spillway.log.state.WaitingViews;
@@ -40,8 +41,8 @@ import java.util.stream.Stream;
  * Compares each table's load on this node with the {@link AdmissionLimits}. Main loop only.
  *
  * <p>Most limits are evaluated in {@link #update}, and their refusals hold until the next sample.
- * Only the backlog is checked for each batch, because one sample's worth of input can exceed its
- * limit. A cluster-wide refusal in another node's report also applies here.
+ * Only the backlog and the reserved steps are checked for each batch, because one sample's worth of
+ * input can exceed their limits. A cluster-wide refusal in another node's report also applies here.
  *
  * <p>For example, the owner of a key group reports a cluster-wide refusal for the table {@code
  * orders}. All nodes refuse that table from their next sample until the report changes, and go on
@@ -64,6 +65,7 @@ public final class AdmissionController implements Admission {
   private final StepBacklogs stepBacklogs;
   private final WaitingInput waitingInput = new WaitingInput(Runtime.getRuntime().maxMemory());
   private final StepLimits stepLimits = new StepLimits(Runtime.getRuntime().maxMemory());
+  private final JoinPauses joinPauses = new JoinPauses();
   private final BacklogEstimate backlog = new BacklogEstimate();
 
   /** The refusals that hold until the next sample, by table id. */
@@ -108,7 +110,13 @@ public final class AdmissionController implements Admission {
         router.backlogMillisByTableId(),
         router.millisPerRecordByTableId(),
         state.getNodes()::isDecided);
-    stepLimits.update(state);
+    joinPauses.update(
+        state.getWindows().getEventSteps().stream()
+            .map(steps -> new OutputId.Rows(steps.getViewId()))
+            .collect(Collectors.toSet()),
+        ReaderBackpressure.findPausedViews(state.getWindows()),
+        state.getTimeMillis());
+    stepLimits.update(state, joinPauses);
     stepBacklogs.followWatermarks(
         state.getWindows().getEventSteps().stream()
             .collect(Collectors.toMap(EventSteps::getViewId, EventSteps::getSealedMillis)));
@@ -222,7 +230,7 @@ public final class AdmissionController implements Admission {
     return new TableLoad(log.getNodeId(), table.id(), table.name(), memory);
   }
 
-  /** Checks the one limit that each admitted batch can reach. */
+  /** Checks the backlog, which each admitted batch increases. */
   private Optional<Refusal> findBacklogRefusal(TableLoad load) {
     return limits
         .findBacklogRefusal(
@@ -239,11 +247,13 @@ public final class AdmissionController implements Admission {
     WaitingViews waitingViews = log.getState().getWaitingViews();
     for (PendingInterval interval : waitingViews.listActiveIntervals()) {
       if (!waitingViews.contains(interval.outputId())
-          && !stepLimits.isWaitingForJoinedView(interval.outputId())
+          && !joinPauses.isWaitingForJoinedView(interval.outputId())
           && !(interval instanceof StepWindow
               && stepBacklogs.isCatchingUp(interval.outputId().definitionId()))) {
         endMillisByTableId.merge(
-            interval.getWindow().tableId(), interval.getCloseMillis(), Math::min);
+            interval.getWindow().tableId(),
+            joinPauses.getDelayStartMillis(interval.outputId(), interval.getCloseMillis()),
+            Math::min);
       }
     }
     // Only the first closed steps of event time have intervals.
@@ -251,7 +261,10 @@ public final class AdmissionController implements Admission {
       steps
           .findOldestCloseMillis()
           .filter(_ -> !stepBacklogs.isCatchingUp(steps.getViewId()))
-          .filter(_ -> !stepLimits.isWaitingForJoinedView(new OutputId.Rows(steps.getViewId())))
+          .filter(_ -> !joinPauses.isWaitingForJoinedView(new OutputId.Rows(steps.getViewId())))
+          .map(
+              millis ->
+                  joinPauses.getDelayStartMillis(new OutputId.Rows(steps.getViewId()), millis))
           .ifPresent(millis -> endMillisByTableId.merge(steps.getTableId(), millis, Math::min));
     }
     return endMillisByTableId;
@@ -303,11 +316,13 @@ public final class AdmissionController implements Admission {
     }
     Optional<Refusal> refusal =
         Optional.ofNullable(sampledRefusals.get(batch.tableId()))
-            .or(() -> findBacklogRefusal(load));
+            .or(() -> findBacklogRefusal(load))
+            .or(() -> stepLimits.findReservationRefusal(load.tableId(), load.tableName()));
     if (refusal.isPresent()) {
       return refuse(refusal.get());
     }
     backlog.addBatch(chunkId, batch.tableId(), batch.getPlausibleRecordCount());
+    stepLimits.addBatch(batch.tableId(), batch.getPlausibleRecordCount());
     return Decision.ADMITTED;
   }
 

@@ -1,15 +1,17 @@
 package dev.spillway.dataflow.admission;
 
+import dev.spillway.dataflow.admission.StepReservations.ViewProgress;
 import dev.spillway.dataflow.memory.MemoryUsage;
 import dev.spillway.engine.plan.OutputId;
 import dev.spillway.engine.plan.TableDefinition;
-import dev.spillway.log.state.ReaderBackpressure;
 import dev.spillway.log.state.SequencerState;
 import dev.spillway.log.state.command.Refusal;
 import dev.spillway.log.state.input.Watermark;
 import dev.spillway.log.state.window.EventSteps;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,16 +36,16 @@ final class StepLimits {
   private final long maxStepCount;
   private final Map<Integer, Long> stepCountsByTableId = new HashMap<>();
   private final Set<Integer> lateTableIds = new HashSet<>();
-  private Map<OutputId, ReaderBackpressure.Cause> pausedViews = Map.of();
+  private final StepReservations reservations;
   private long totalStepCount;
   private Refusal.Cause heapCause = Refusal.Cause.MEMORY;
 
   StepLimits(long heapBytes) {
     maxStepCount = heapBytes / HEAP_DIVISOR / STEP_HEAP_BYTES;
+    reservations = new StepReservations(maxStepCount);
   }
 
-  void update(SequencerState state) {
-    pausedViews = ReaderBackpressure.findPausedViews(state.getWindows());
+  void update(SequencerState state, JoinPauses joinPauses) {
     stepCountsByTableId.clear();
     lateTableIds.clear();
     totalStepCount = 0;
@@ -52,12 +54,19 @@ final class StepLimits {
             ? Refusal.Cause.OPEN_STEPS
             : Refusal.Cause.MEMORY;
     Map<Integer, Long> uncollectedCountsByTableId = new HashMap<>();
+    Map<Integer, List<ViewProgress>> viewsByTableId = new HashMap<>();
     for (EventSteps steps : state.getWindows().getEventSteps()) {
       OutputId outputId = new OutputId.Rows(steps.getViewId());
       totalStepCount += steps.getStepCount();
       stepCountsByTableId.merge(steps.getTableId(), (long) steps.getStepCount(), Long::sum);
       long watermarkMillis =
           state.getWindows().findWatermark(steps.getTableId()).map(Watermark::getMillis).orElse(0L);
+      if (!steps.getLogs().isEmpty() && !state.getWaitingViews().contains(outputId)) {
+        long stepMillis = steps.getLogs().getLast().getAssignment().window().stepMillis();
+        viewsByTableId
+            .computeIfAbsent(steps.getTableId(), _ -> new ArrayList<>())
+            .add(new ViewProgress(stepMillis, watermarkMillis, steps.getCollectedMillis()));
+      }
       long uncollectedCount = steps.computeUncollectedSteps(watermarkMillis, MAX_CLOSED_STEP_COUNT);
       uncollectedCountsByTableId.merge(steps.getTableId(), uncollectedCount, Long::sum);
       // Until the first window is collected, a burst of live input looks like history too.
@@ -65,11 +74,12 @@ final class StepLimits {
           steps.countClosedSteps(MAX_CLOSED_STEP_COUNT)
               + (steps.getSealedMillis() == 0 ? 0 : uncollectedCount);
       if (closedCount >= MAX_CLOSED_STEP_COUNT
-          && !isWaitingForJoinedView(outputId)
+          && !joinPauses.isWaitingForJoinedView(outputId)
           && !state.getWaitingViews().contains(outputId)) {
         lateTableIds.add(steps.getTableId());
       }
     }
+    reservations.update(viewsByTableId, state.getTimeMillis());
     uncollectedCountsByTableId.forEach(
         (tableId, count) -> {
           if (count > 0 && totalStepCount + count > maxStepCount) {
@@ -78,9 +88,20 @@ final class StepLimits {
         });
   }
 
-  /** The delay of such a view is no overload of its table. */
-  boolean isWaitingForJoinedView(OutputId outputId) {
-    return pausedViews.get(outputId) == ReaderBackpressure.Cause.JOINED_VIEW;
+  void addBatch(int tableId, int recordCount) {
+    reservations.addBatch(tableId, recordCount);
+  }
+
+  /** Checks the batches that were admitted, and that no sample has shown yet. */
+  Optional<Refusal> findReservationRefusal(int tableId, String tableName) {
+    return reservations.isFull(tableId)
+        ? Optional.of(
+            Refusal.forOneNode(
+                tableId,
+                Refusal.Cause.BACKLOG,
+                "table %s: its accepted input can have more than %d steps of event time, which are not counted yet"
+                    .formatted(tableName, maxStepCount)))
+        : Optional.empty();
   }
 
   Optional<Refusal> findRefusal(TableDefinition table) {
