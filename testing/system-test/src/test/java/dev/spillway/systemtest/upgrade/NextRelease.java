@@ -40,6 +40,15 @@ public final class NextRelease {
         private static final java.util.Set<String> WRITTEN_NAMES =
             java.util.concurrent.ConcurrentHashMap.newKeySet();
 
+        /** A format that the latest levels have not changed has a shorter row. */
+        public static int[] addNextVersion(int... versions) {
+          int[] extended = java.util.Arrays.copyOf(versions, Release.CURRENT.maxLevel());
+          java.util.Arrays.fill(
+              extended, versions.length, extended.length, versions[versions.length - 1]);
+          extended[extended.length - 1]++;
+          return extended;
+        }
+
         public static WireWriter write(WireWriter writer, boolean isNext, String name) {
           if (isNext && WRITTEN_NAMES.add(name)) {
             System.err.println("%s" + name);
@@ -135,7 +144,11 @@ public final class NextRelease {
       String constant, String name, String module, String className) {
     String format = "Format." + constant;
     return List.of(
-        new Patch("codec", "Format", "\\b(" + constant + "\\([^)]* (\\d+))\\)", "$1, $2 + 1)"),
+        new Patch(
+            "codec",
+            "Format",
+            "\\b(" + constant + "\\(\"[^\"]*\", \\d+, )([^)]*)\\)",
+            "$1NextField.addNextVersion($2))"),
         new Patch(
             module,
             className,
