@@ -12,22 +12,26 @@ import dev.spillway.transport.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The highest feature level that a node has seen, in its data directory. An older release reads it
- * before any other file, whose name or layout it might misunderstand, so this format is final.
+ * before any other file, whose name or layout it might misunderstand, so this format is final. Its
+ * checksum is therefore in a second file.
  */
 public final class FeatureLevelFile {
   private static final Logger LOG = LoggerFactory.getLogger(FeatureLevelFile.class);
 
   private final Path dataDirectory;
   private final Path file;
+  private final Path checksumFile;
 
   public FeatureLevelFile(Path dataDirectory) {
     this.dataDirectory = dataDirectory;
     file = dataDirectory.resolve("feature-level");
+    checksumFile = dataDirectory.resolve("feature-level.checksum");
   }
 
   /** Throws {@link ConfigurationException} if the directory needs a newer release than this one. */
@@ -44,18 +48,37 @@ public final class FeatureLevelFile {
   synchronized void raiseLevel(int level) {
     try {
       if (level > readLevel()) {
-        Path temporary = Path.of(file + ".tmp");
-        Files.writeString(temporary, level + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
-        DurableFiles.rename(temporary, file);
+        replaceFile(checksumFile, computeChecksum(Integer.toString(level)));
+        replaceFile(file, Integer.toString(level));
       }
     } catch (IOException e) {
       LOG.warn("Cannot record feature level {} in {}: {}", level, file, e.toString());
     }
   }
 
+  private static void replaceFile(Path path, String line) throws IOException {
+    Path temporary = Path.of(path + ".tmp");
+    Files.writeString(temporary, line + "\n", CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    DurableFiles.rename(temporary, path);
+  }
+
   /** A damaged file must not keep a node down. */
   private int readLevel() throws IOException {
-    String text = Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "";
-    return text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : Release.FIRST_LEVEL;
+    String text = readLine(file);
+    boolean isIntact =
+        text.matches("[0-9]{1,9}")
+            && (!Files.exists(checksumFile)
+                || readLine(checksumFile).equals(computeChecksum(text)));
+    return isIntact ? Integer.parseInt(text) : Release.FIRST_LEVEL;
+  }
+
+  private static String readLine(Path path) throws IOException {
+    return Files.exists(path) ? Files.readString(path, ISO_8859_1).strip() : "";
+  }
+
+  private static String computeChecksum(String text) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(ISO_8859_1));
+    return Long.toHexString(checksum.getValue());
   }
 }
